@@ -21,6 +21,7 @@ import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
@@ -216,6 +217,9 @@ final class EveryKindJournal {
             }
             case DELIVERY -> new Delivery("venue", ++sequence, account(), "", option(), quantity(), pastNs());
             case DISMISSAL -> new Dismissal(inDoubt, doubtedAt, "ann", "it is nothing");
+            case DISPUTED_ACTION ->
+                new DisputedAction(
+                        pick(STOCKS), DisputedAction.Sort.SPLIT, random.nextInt(3) + ":7", random.nextBoolean());
             case DIVIDEND ->
                 new Dividend(
                         "vendor",

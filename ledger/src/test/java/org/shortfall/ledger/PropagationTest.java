@@ -15,6 +15,7 @@ import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
@@ -99,8 +100,9 @@ class PropagationTest {
         first.send(Inputs.cash(1, "A", 0, "USD"));
         Applied receipt = decide(Split.now("venue", 1, "X", 4, 1, SECOND), new Expiry("NOTHING", 0));
         assertThat(receipt.outcomes()).containsExactly(Outcome.CONFLICT, Outcome.REFUSED);
-        assertThat(receipt.number()).isZero();
-        assertThat(outbox()).isEmpty();
+        assertThat(outbox()).flatMap(Carried::inputs).singleElement().isInstanceOf(DisputedAction.class);
+        carry();
+        assertThat(second.quantity("A", "X")).isEqualTo(100);
     }
 
     @Test

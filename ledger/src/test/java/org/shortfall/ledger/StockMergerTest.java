@@ -110,8 +110,11 @@ class StockMergerTest {
 
         desk.send(new Dividend("actions", 3, "BUYER", price("0.30"), 30 * SECOND));
         desk.clock(30);
+        var cash = desk.cash("B");
         desk.send(new Fill("venue", 5, "B", "", "X", 10_000, price("84"), 17 * SECOND));
-        assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);
+        // It pays 840,000, and gets 8,381 dividends and what cutting the converted price took from the shares.
+        assertThat(desk.cash("B").subtract(cash)).isEqualByComparingTo("-837485.69993825");
+        assertThat(doubts(desk, "B")).isEmpty();
     }
 
     @Test

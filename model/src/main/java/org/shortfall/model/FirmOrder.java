@@ -28,6 +28,7 @@ public final class FirmOrder {
             case Expiry expiry -> Optional.of(expiry.instrument());
             case PriceConfirmation confirmation -> Optional.of(confirmation.instrument());
             case Dividend dividend -> Optional.of(dividend.instrument());
+            case DisputedAction dispute -> Optional.of(dispute.instrument());
             case Alias alias -> Optional.of(alias.instrument());
             case Tick tick -> Optional.of(tick.instrument());
             default -> Optional.ofNullable(Subject.of(input)).map(Subject::name);

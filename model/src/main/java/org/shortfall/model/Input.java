@@ -32,6 +32,7 @@ public sealed interface Input {
     sealed interface ForEveryShard extends Input
             permits Alias,
                     CloseSource,
+                    DisputedAction,
                     Dividend,
                     Expiry,
                     Instrument,

@@ -23,6 +23,7 @@ public enum InputKind {
     DISMISSAL("Dismissal", Dismissal.class, V2, Role.ADMIN),
     CUT_OFF("CutOff", CutOff.class, V2, Role.ADMIN),
     DELIVERY("delivery", Delivery.class, V2, Role.FILLS),
+    DISPUTED_ACTION("disputed-action", DisputedAction.class, V5, Role.ADMIN),
     DIVIDEND("dividend", Dividend.class, V2, Role.ADMIN),
     EXECUTION("Execution", Execution.class, V1, Role.FILLS),
     EXECUTION_ALIAS("execution-alias", ExecutionAlias.class, V3, Role.FILLS),

@@ -97,6 +97,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number"),
         ESTIMATED_FRACTION(
                 Flag.INCOMPLETE, false, "a split came late, so its fraction of a share was paid at a later price"),
+        UNSURE_MERGER(
+                Flag.INCOMPLETE, false, "its shares from a merger may be wrong: reconcile it, and confirm the stock"),
         DISPUTED_ACTION(Flag.INCOMPLETE, false, "a corporate action was sent that could not be booked");
 
         private final Flag flag;
@@ -131,7 +133,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether an instrument's doubt of this cause flags only the accounts that are tied to it, and not its holders. */
         public boolean isOfTiedOnly() {
-            return this == ESTIMATED_FRACTION;
+            return this == ESTIMATED_FRACTION || this == UNSURE_MERGER;
         }
 
         /** Whether accounts can be tied to an instrument's doubt of this cause, which then flags them whatever they hold. */

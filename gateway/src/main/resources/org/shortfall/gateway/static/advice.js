@@ -26,7 +26,8 @@ const ENDINGS = {
   undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
   late_split: CONFIRM,
   late_dividend: CONFIRM,
-  disputed_action: CONFIRM,
+  disputed_action: `Mend what refused the action, and load it again. Otherwise: ${CONFIRM}`,
+  unsure_merger: CONFIRM,
   estimated_fraction:
     "Load the last price of the old shares with its time (shortfall load prices), or: shortfall confirm INSTRUMENT --reason TEXT",
   late_feed: "It ends when the feed sends prices again.",

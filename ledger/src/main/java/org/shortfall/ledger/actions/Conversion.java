@@ -123,6 +123,10 @@ public record Conversion(
                 .divide(newShares, places, RoundingMode.HALF_EVEN);
     }
 
+    boolean leavesAFraction(BigDecimal held) {
+        return cashInLieu(held, Decimals.ONE).signum() != 0;
+    }
+
     /** The fraction's worth, and also what cutting the converted price to 8 decimals takes from the position's. */
     BigDecimal valueLost(BigDecimal held, long price) {
         return unitsBefore(held)

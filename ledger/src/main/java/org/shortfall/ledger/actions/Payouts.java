@@ -11,8 +11,10 @@ import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.accounts.PastLot;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 
 /** What an instrument's splits owe, oldest first, and the changes to a worker's accounts that follow from it. */
 public record Payouts(int instrument, int currency, List<Payout> bySplit) {
@@ -27,8 +29,9 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
             }
             Lot lot = holder.lot();
             Payouts payouts = Objects.requireNonNull(byInstrument.get(lot.instrument()));
-            BigDecimal after =
-                    payouts.carry(book, holder.account(), lot.book(), payouts.bySplit.size() - 1, lot.quantity());
+            BigDecimal after = payouts.carry(
+                            book, holder.account(), lot.book(), payouts.bySplit.size() - 1, lot.quantity())
+                    .getLast();
             Invariants.check(
                     after.signum() != -lot.quantity().signum(), "a split turns no lot from long to short, or back");
             book.setQuantity(holder.account(), lot.book(), lot.instrument(), after);
@@ -51,13 +54,14 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
     public List<BigDecimal> trade(Book book, int account, int accountsBook, int era, long millionths, long price) {
         BigDecimal change = Quantity.toBigDecimal(millionths);
         pay(book, account, bySplit.get(era).conversion().unitsBefore(change).multiply(Decimals.toBigDecimal(-price)));
-        List<BigDecimal> byEra = new ArrayList<>(List.of(change));
-        for (int split = era; split < bySplit.size(); split++) {
-            change = carry(book, account, accountsBook, split, change);
-            byEra.add(change);
-        }
+        return add(book, account, accountsBook, era, change);
+    }
+
+    /** The same, for shares that cost nothing. */
+    public List<BigDecimal> add(Book book, int account, int accountsBook, int era, BigDecimal quantity) {
+        List<BigDecimal> byEra = carry(book, account, accountsBook, era, quantity);
         BigDecimal held = book.quantity(account, accountsBook, instrument);
-        book.setQuantity(account, accountsBook, instrument, held.add(change));
+        book.setQuantity(account, accountsBook, instrument, held.add(byEra.getLast()));
         return byEra;
     }
 
@@ -66,19 +70,35 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
         pay(book, account, bySplit.get(lot.split()).on(lot.quantity()).negate());
     }
 
-    /** Adds to what a lot held before a split and pays for it. Returns what that adds to the lot after the split. */
-    private BigDecimal carry(Book book, int account, int accountsBook, int split, BigDecimal change) {
-        Payout payout = bySplit.get(split);
-        BigDecimal old = book.history().pastQuantity(account, accountsBook, instrument, split);
-        BigDecimal held = old.add(change);
-        book.history().setPastLot(account, new PastLot(instrument, accountsBook, split, held));
-        pay(book, account, payout.on(held).subtract(payout.on(old)));
-        return payout.conversion().quantity(held).subtract(payout.conversion().quantity(old));
+    /** Adds to what a lot held before a split and each later one, and pays for it. Returns what that adds in each era. */
+    private List<BigDecimal> carry(Book book, int account, int accountsBook, int first, BigDecimal change) {
+        List<BigDecimal> byEra = new ArrayList<>(List.of(change));
+        BigDecimal[] held = book.history().pastQuantities(account, accountsBook, instrument, first, bySplit.size());
+        BigDecimal owed = BigDecimal.ZERO;
+        for (int i = 0; i < held.length; i++) {
+            Payout payout = bySplit.get(first + i);
+            BigDecimal old = held[i];
+            held[i] = old.add(byEra.getLast());
+            owed = owed.add(payout.on(held[i])).subtract(payout.on(old));
+            byEra.add(payout.conversion()
+                    .quantity(held[i])
+                    .subtract(payout.conversion().quantity(old)));
+        }
+        book.history().setPastQuantities(account, accountsBook, instrument, first, held);
+        pay(book, account, owed);
+        return byEra;
     }
 
     private void pay(Book book, int account, BigDecimal amount) {
         if (amount.signum() != 0) {
             book.addCash(account, currency, amount);
+        }
+    }
+
+    /** Ties the account to the doubt on an estimated price, if one of these splits has paid it for a fraction. */
+    public void tieIfPaid(Book book, int account, PastLot lot, BitSet splits) {
+        if (splits.get(lot.split()) && bySplit.get(lot.split()).conversion().leavesAFraction(lot.quantity())) {
+            book.tie(account, new Tie(instrument, Reason.Cause.ESTIMATED_FRACTION));
         }
     }
 }

@@ -45,7 +45,7 @@ public record Ratio(long newShares, long oldShares) {
         return scale(after, newShares, oldShares, Limits.MAX_PRICE);
     }
 
-    boolean convertsExactly(long price) {
+    public boolean convertsExactly(long price) {
         return times(price, oldShares).mod(BigInteger.valueOf(newShares)).signum() == 0
                 && Math.abs(price(price)) < Limits.MAX_PRICE;
     }
@@ -54,7 +54,7 @@ public record Ratio(long newShares, long oldShares) {
         return before.stream().map(this::price).toList();
     }
 
-    long liquidQuantity(long before) {
+    public long liquidQuantity(long before) {
         return before == Instrument.ALWAYS_LIQUID ? before : units(before);
     }
 

@@ -32,6 +32,7 @@ public enum Wording {
     OF_CLOSED_SOURCE("%s, whose source is closed"),
     FOUND_SUSPENSE_FULL("%s, which found suspense full"),
     OF_DATE_NOT_KEPT("%s, whose trade date is too old or has no room"),
+    BEFORE_MANY_SPLITS("%s, which is from before too many splits"),
     SKIPPED("an operator had its batch skipped"),
     SKIPPED_INPUT("the input at position %s"),
     RENUMBERED_SESSION(
@@ -83,6 +84,16 @@ public enum Wording {
     TRADE_AT("a trade in %s at %s"),
     SETTLED_UNADJUSTED("it was settled first, so reconcile the account, and then confirm the option"),
     TRADED_BEFORE_MERGER("the trade missed a split or dividend of %s: reconcile the account, and dismiss this"),
+    UNBOOKED_ACTION("the %s of %s: get it booked, or put the accounts right and confirm the instrument"),
+    SETTLED_BEFORE_SPLIT(
+            "it was settled before its split came, perhaps at the new shares' price: reconcile those who held it, then confirm it"),
+    TERMS_BEFORE_SPLIT(
+            "its terms were loaded after the split's time, and may be converted twice: check them, then confirm it"),
+    DECIDED_BEFORE_ACTION(
+            "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
+    MERGED_IN_DOUBT("%s was in doubt when it was merged"),
+    MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
+    UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),
     LATER_SPLIT_FIRST("a later split took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(
             "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),

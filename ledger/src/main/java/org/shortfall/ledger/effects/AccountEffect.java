@@ -2,12 +2,15 @@ package org.shortfall.ledger.effects;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Method;
@@ -51,6 +54,13 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    record Tied(Tie tie) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.tie(account, tie);
+        }
+    }
+
     record Restored(ByteBuffer holdings) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
@@ -75,13 +85,25 @@ public sealed interface AccountEffect extends Effect {
 
     /** A trade in the shares of an earlier era, with what the splits and dividends since then owe it. */
     record TradeBeforeSplit(
-            int book, int era, long millionths, long price, long timeNs, Payouts payouts, PaidDividends paid)
+            int book,
+            int era,
+            long millionths,
+            long price,
+            long timeNs,
+            Payouts payouts,
+            PaidDividends paid,
+            BitSet estimated)
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
             BigDecimal owed = paid.onTrade(payouts.trade(target, account, book, era, millionths, price), timeNs);
             if (owed.signum() != 0) {
                 target.addCash(account, payouts.currency(), owed);
+            }
+            if (!estimated.isEmpty()) {
+                target.history().pastLots(account).stream()
+                        .filter(lot -> lot.instrument() == payouts.instrument())
+                        .forEach(lot -> payouts.tieIfPaid(target, account, lot, estimated));
             }
         }
     }
@@ -91,12 +113,16 @@ public sealed interface AccountEffect extends Effect {
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
+            accrue(target, account, Quantity.toBigDecimal(millionths));
+        }
+
+        private void accrue(Book target, int account, BigDecimal quantity) {
             for (Dividend dividend : dividends) {
                 target.history()
                         .accrue(
                                 account,
                                 new Accrual(dividend.exTimeNs(), instrument),
-                                terms.worth(dividend, Quantity.toBigDecimal(millionths), timeNs));
+                                terms.worth(dividend, quantity, timeNs));
             }
         }
     }
@@ -147,6 +173,34 @@ public sealed interface AccountEffect extends Effect {
             BigDecimal both = target.quantity(account, book, from).add(target.quantity(account, book, into));
             target.setQuantity(account, book, from, BigDecimal.ZERO);
             target.setQuantity(account, book, into, both);
+        }
+    }
+
+    /**
+     * Moves a late trade in a merged stock to its buyer, with what the buyer's splits and dividends since the merger owe it.
+     *
+     * @param accrual of those dividends, for a quantity that is still to be filled in
+     */
+    record MergedLate(
+            int book,
+            int from,
+            long mergedNs,
+            int era,
+            Payouts payouts,
+            PaidDividends paid,
+            @Nullable AccountEffect accrual)
+            implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            BigDecimal moved = target.quantity(account, book, from);
+            target.setQuantity(account, book, from, BigDecimal.ZERO);
+            BigDecimal owed = paid.onTrade(payouts.add(target, account, book, era, moved), mergedNs);
+            if (owed.signum() != 0) {
+                target.addCash(account, payouts.currency(), owed);
+            }
+            if (accrual instanceof Accrued due) {
+                due.accrue(target, account, moved);
+            }
         }
     }
 

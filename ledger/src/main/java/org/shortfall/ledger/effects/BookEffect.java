@@ -124,6 +124,29 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Flags those whom these splits have paid for a fraction. */
+    record EstimatedFractions(Payouts payouts, BitSet splits) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.history()
+                    .forEachPastLot(
+                            payouts.instrument(), (lot, account) -> payouts.tieIfPaid(book, account, lot, splits));
+        }
+    }
+
+    /** Pays on what was held just before one of the instrument's splits. */
+    record DividendsBeforeSplit(DividendPayment payment, int split, long lastOldNs, ClosedPasts pasts)
+            implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.history().forEachPastLot(payment.instrument(), (lot, account) -> {
+                if (lot.split() == split) {
+                    payment.make(book, account, pasts.of(account), lot.quantity(), lastOldNs);
+                }
+            });
+        }
+    }
+
     /** Pays the holders of these instruments on all that they hold now. */
     record DividendsDue(Map<Integer, DividendPayment> byInstrument, ClosedPasts pasts) implements BookEffect {
         @Override

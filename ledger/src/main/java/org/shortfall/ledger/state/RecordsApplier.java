@@ -37,6 +37,7 @@ import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
@@ -131,7 +132,7 @@ public final class RecordsApplier {
             state.progress.nextInput();
             Input input = records.inputs().get(i);
             if (FirmOrder.isCarried(input)) {
-                adjuster.reach(state.calendar.bodyNs());
+                reach(state.calendar.bodyNs());
             }
             Subject subject = Subject.of(input);
             Verdict verdict;
@@ -221,14 +222,17 @@ public final class RecordsApplier {
         verdicts.setNumber(state.propagation.taken(batch.origin()));
     }
 
-    /** An input that can't be restated, such as a change of terms that still wait, applies as it came. */
-    private Verdict applyCarried(Input input, long acceptedNs) {
-        adjuster.reach(acceptedNs);
-        try {
-            return applyOrRefuse(new OwnShares(state, acceptedNs).restate(input));
-        } catch (InvalidInputException e) {
-            return applyOrRefuse(input);
+    /** Every shard takes a firm-wide input after the actions whose time had come when it was decided. */
+    private void reach(long timeNs) {
+        if (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
+            state.payer.payDue(timeNs, ticks::tick);
         }
+        adjuster.reach(timeNs);
+    }
+
+    private Verdict applyCarried(Input input, long acceptedNs) {
+        reach(acceptedNs);
+        return applyOrRefuse(new OwnShares(state, acceptedNs).of(input));
     }
 
     private void judgeEach(Carried batch, Function<Input, Verdict> judge, Verdicts verdicts) {
@@ -246,6 +250,12 @@ public final class RecordsApplier {
     }
 
     private Verdict applyOrRefuse(Input input) {
+        return input instanceof Input.ForEveryShard
+                ? state.disputes.around(input, () -> dispatch(input))
+                : dispatch(input);
+    }
+
+    private Verdict dispatch(Input input) {
         if (input instanceof Input.ForAccount named && !state.ownership.owns(named.account())) {
             return Ownership.MOVED;
         }
@@ -266,6 +276,7 @@ public final class RecordsApplier {
                 case Tick tick -> ticks.take(tick);
                 case Split split -> state.undated.judged(split, state.splits.take(split));
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
+                case DisputedAction dispute -> state.disputes.take(dispute);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
                 case SymbolChange change -> renamings.change(change);

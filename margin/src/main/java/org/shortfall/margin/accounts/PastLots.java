@@ -1,5 +1,6 @@
 package org.shortfall.margin.accounts;
 
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -52,15 +53,34 @@ final class PastLots {
         return in.hasRemaining() && in.getShort() == split ? readQuantity(in) : BigDecimal.ZERO;
     }
 
+    BigDecimal[] quantities(int instrument, int book, int fromSplit, int toSplit) {
+        BigDecimal[] found = new BigDecimal[toSplit - fromSplit];
+        Arrays.fill(found, BigDecimal.ZERO);
+        ByteBuffer in = ByteBuffer.wrap(recordsOf(key(instrument, book)));
+        skipBefore(in, fromSplit);
+        while (in.hasRemaining() && in.getShort(in.position()) < toSplit) {
+            found[in.getShort() - fromSplit] = readQuantity(in);
+        }
+        return found;
+    }
+
     void put(PastLot lot) {
-        long key = key(lot.instrument(), lot.book());
+        put(lot.instrument(), lot.book(), lot.split(), lot.quantity());
+    }
+
+    /** Replaces the quantities of one split and those that follow it. */
+    void put(int instrument, int book, int fromSplit, BigDecimal... quantities) {
+        long key = key(instrument, book);
         byte[] old = recordsOf(key);
         ByteBuffer in = ByteBuffer.wrap(old);
-        int from = skipBefore(in, lot.split());
-        int to = skipBefore(in, lot.split() + 1);
-        byte[] record = encode(lot);
-        ByteBuffer out = ByteBuffer.allocate(from + record.length + in.remaining());
-        set(key, out.put(old, 0, from).put(record).put(old, to, in.remaining()).array());
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(old, 0, skipBefore(in, fromSplit));
+        for (int i = 0; i < quantities.length; i++) {
+            out.writeBytes(encode(new PastLot(instrument, book, fromSplit + i, quantities[i])));
+        }
+        int to = skipBefore(in, fromSplit + quantities.length);
+        out.write(old, to, old.length - to);
+        set(key, out.toByteArray());
     }
 
     private void set(long key, byte[] packed) {

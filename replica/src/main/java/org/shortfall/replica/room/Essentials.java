@@ -6,6 +6,7 @@ import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.GapDismissal;
@@ -71,6 +72,7 @@ final class Essentials {
             case Split split -> has(known, NameSpace.INSTRUMENT, split.instrument());
             case OptionAdjustment adjustment -> has(known, NameSpace.INSTRUMENT, adjustment.instrument());
             case Dividend dividend -> has(known, NameSpace.INSTRUMENT, dividend.instrument());
+            case DisputedAction dispute -> has(known, NameSpace.INSTRUMENT, dispute.instrument());
             case SymbolChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
             case Alias alias -> has(known, NameSpace.INSTRUMENT, alias.instrument());
             default -> false;

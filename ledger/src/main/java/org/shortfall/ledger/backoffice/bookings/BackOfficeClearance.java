@@ -34,6 +34,7 @@ public final class BackOfficeClearance implements Clearance {
                 && !state.adjustments.isSettled(instrument)
                 && !state.owedTerms.has(instrument)
                 && !state.delivered.anyOf(instrument)
+                && !state.doubts.tiesTraders(instrument)
                 && !state.unadjusted.holdsBack(instrument, Long.MAX_VALUE);
     }
 

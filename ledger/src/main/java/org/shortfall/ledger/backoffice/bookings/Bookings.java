@@ -108,6 +108,9 @@ public final class Bookings {
         }
         if (instruments.refusesTrade(instrument, price)) {
             return instruments.tradeRefusal(instrument);
+        } else if (trades.isTooOld(instrument, timeNs)) {
+            Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
+            return repeats.refuse(fill.id(), fill, Trades.TOO_OLD);
         }
         Need need = needOfTrade(account, instrument, price, timeNs);
         if (need == null) {
@@ -130,6 +133,10 @@ public final class Bookings {
         }
         identities.save(source, sequence, fingerprint, timeNs, account);
         return Verdict.SAVED;
+    }
+
+    boolean isTooOld(int instrument, long timeNs) {
+        return trades.isTooOld(instrument, timeNs);
     }
 
     private Fill named(

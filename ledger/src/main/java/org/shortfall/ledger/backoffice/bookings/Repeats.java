@@ -68,7 +68,9 @@ public final class Repeats {
             StoredReason reason = reason(Reason.Cause.REJECTED_REPORT, id, input);
             Wording why = identities.isClosed(state.names.sources().id(id.source()))
                     ? Wording.OF_CLOSED_SOURCE
-                    : refusal.equals(Suspense.FULL) ? Wording.FOUND_SUSPENSE_FULL : Wording.OF_DATE_NOT_KEPT;
+                    : refusal.equals(Trades.TOO_OLD)
+                            ? Wording.BEFORE_MANY_SPLITS
+                            : refusal.equals(Suspense.FULL) ? Wording.FOUND_SUSPENSE_FULL : Wording.OF_DATE_NOT_KEPT;
             state.doubts.raiseUntilBooked(account, reason.withDetail(why, reason.detail()), id);
         }
         return refusal;

@@ -95,6 +95,8 @@ public final class Reports {
         int instrument = bookings.instrumentOf(execution);
         if (instruments.refusesTrade(instrument, execution.price())) {
             return instruments.tradeRefusal(instrument);
+        } else if (bookings.isTooOld(instrument, execution.timeNs())) {
+            return repeats.refuse(id, execution, Trades.TOO_OLD);
         }
         if (suspense.isFull() && bookings.wouldWait(execution)) {
             return repeats.refuse(id, execution, Suspense.FULL);

@@ -16,12 +16,14 @@ import org.shortfall.ledger.backoffice.splits.Splits;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
+import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.effects.LateOpening;
 import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.FormerNames;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.Invariants;
@@ -32,6 +34,12 @@ import org.shortfall.protocol.QuantityCode;
 
 /** Books trades and opening positions whose names are defined: through any split since, and into cash if expired. */
 public final class Trades {
+    /** Eight years of quarterly dividends in stock. */
+    private static final int MOST_SPLITS_SINCE = 32;
+
+    static final Verdict TOO_OLD = Verdict.refused(
+            "its instrument has had over " + MOST_SPLITS_SINCE + " splits since: send it in today's shares");
+
     private final Sections state;
     private final InstrumentNames names;
     private final Adjustments adjustments;
@@ -82,6 +90,16 @@ public final class Trades {
                 && !state.unadjusted.holdsBack(instrument, timeNs);
     }
 
+    /** Whether a new trade is from before so many splits that a batch of its like would hold up the shard. */
+    boolean isTooOld(int instrument, long timeNs) {
+        SplitHistory history = timeNs < adjustments.latestConversionNs()
+                ? adjustments.of(instrument).splits()
+                : null;
+        return history != null
+                && history.presentEra() - history.eraAt(timeNs) > MOST_SPLITS_SINCE
+                && state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER);
+    }
+
     /** The quantity and price are in the shares of the trade's own time. */
     public void trade(int account, int book, int instrument, long millionths, long price, long timeNs) {
         book(account, book, instrument, millionths, price, timeNs);
@@ -95,6 +113,7 @@ public final class Trades {
         newAccounts.stopWaiting(account);
         undated.traded(account, timeNs);
         state.owedTerms.traded(account, instrument, timeNs);
+        state.doubts.traded(account, instrument);
         if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
             effects.trade(account, book, instrument, millionths, price);
         } else {
@@ -112,6 +131,25 @@ public final class Trades {
     public void followMerger(int account, int book, int instrument, long timeNs) {
         int buyer = names.survivor(instrument);
         if (buyer == instrument) {
+            return;
+        }
+        long mergedNs = state.arrivals.absorbedNs(instrument);
+        FormerNames.Former former = names.formerOwners.ofInstrument(instrument, timeNs);
+        if (mergedNs != 0 && former != null && former.buyer() == buyer) {
+            SplitHistory history = adjustments.of(buyer).splits();
+            int era = history == null ? 0 : history.eraAt(mergedNs);
+            effects.toAccount(
+                    account,
+                    new AccountEffect.MergedLate(
+                            book,
+                            instrument,
+                            mergedNs,
+                            era,
+                            adjustments.payouts(buyer),
+                            dividends.paidOn(buyer),
+                            dividends.accrualOf(buyer, 0, mergedNs)));
+            closeIfExpired(account, book, adjustments.of(buyer));
+            state.doubts.traded(account, buyer);
             return;
         }
         effects.toAccount(account, new AccountEffect.MergedLot(book, instrument, buyer));
@@ -157,7 +195,9 @@ public final class Trades {
                     price,
                     history.conversions().get(era).before().exactMultiplier());
             effects.toAccount(
-                    account, new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid));
+                    account,
+                    new AccountEffect.TradeBeforeSplit(
+                            book, era, millionths, price, timeNs, payouts, paid, state.fractions.inDoubt(instrument)));
         }
         AccountEffect accrual = dividends.accrualOf(instrument, millionths, timeNs);
         if (accrual != null) {

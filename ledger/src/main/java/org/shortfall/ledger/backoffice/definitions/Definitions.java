@@ -152,7 +152,9 @@ public final class Definitions {
             Definition old = instruments.find(id);
             Long markBefore =
                     old != null && old.terms().kind() == given.kind() ? state.adjustments.marketMark(id) : null;
+            Instrument before = old == null ? null : instruments.given(id);
             instruments.define(id, state.adjustments.inPresentShares(id, given, state.versions.active()));
+            state.arrivals.stated(id, before);
             if (old == null || old.openingPrice() != instruments.get(id).openingPrice()) {
                 state.prices.opened(id, markBefore);
             }

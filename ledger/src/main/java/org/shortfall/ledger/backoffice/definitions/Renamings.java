@@ -88,7 +88,8 @@ public final class Renamings {
         int buyer = names.id(change.newSymbol());
         if ((buyer == id && !names.name(id).equals(change.instrument()))
                 || hasHad(buyer, change.instrument(), change.effectiveNs())
-                || hasHad(id, change.newSymbol(), change.effectiveNs())) {
+                || hasHad(id, change.newSymbol(), change.effectiveNs())
+                || wasHandedOnWithNoTime(change, buyer)) {
             return Verdict.DUPLICATE;
         }
         if (state.versions.has(RuleChange.STOCK_MERGERS)
@@ -104,6 +105,7 @@ public final class Renamings {
                     id);
             requireRoomForNames(id, names.spellingsOf(buyer).size());
             comparePrices(id, buyer, buyerGoesOn);
+            new Mergers(state).before(id, buyer, buyerGoesOn ? buyer : id, change);
             state.unadjusted.doubtAllOn(
                     id,
                     splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
@@ -120,6 +122,15 @@ public final class Renamings {
         state.expired.pastNames.renamed(id);
         names.setSymbol(id, names.spellings().id(change.newSymbol()));
         return Verdict.SAVED;
+    }
+
+    /** Before version 4 a name changed hands with no span to show it. A row with no time is then the change that freed the name. */
+    private boolean wasHandedOnWithNoTime(SymbolChange change, int renamed) {
+        return state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                && change.effectiveNs() == 0
+                && isStock(renamed)
+                && names.everyMeaning(change.instrument()).skip(1).anyMatch(former -> former == renamed)
+                && names.id(change.instrument()) != renamed;
     }
 
     /** Returns false if the name means this instrument already. */

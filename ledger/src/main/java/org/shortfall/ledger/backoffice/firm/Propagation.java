@@ -43,6 +43,7 @@ public final class Propagation implements Section {
     private volatile long accepted;
     private volatile int undeliveredInputs;
     private boolean taking;
+    private long acceptedNs;
 
     public Propagation() {}
 
@@ -87,6 +88,11 @@ public final class Propagation implements Section {
         return taking;
     }
 
+    /** When the other shard accepted the input that is being taken. */
+    public long acceptedNs() {
+        return acceptedNs;
+    }
+
     boolean isFull() {
         return undeliveredInputs >= MOST_INPUTS;
     }
@@ -129,6 +135,7 @@ public final class Propagation implements Section {
 
     public void take(Carried batch, Runnable apply) {
         taking = true;
+        acceptedNs = batch.acceptedNs();
         apply.run();
         taking = false;
         takenByOrigin.put(batch.origin(), batch.number());

@@ -27,6 +27,9 @@ import org.shortfall.model.RuleChange;
  * snapshots keep, so whoever raises one need only end it. Raising or ending one twice changes nothing.
  */
 public final class Doubts {
+    private static final List<Reason.Cause> OF_TRADERS =
+            List.of(Reason.Cause.LATE_SPLIT, Reason.Cause.LATE_DIVIDEND, Reason.Cause.DISPUTED_ACTION);
+
     public final AccountDoubts onAccounts = new AccountDoubts(this::ownDoubtsChanged);
     public final InstrumentDoubts onInstruments = new InstrumentDoubts();
     private final Sections state;
@@ -87,6 +90,9 @@ public final class Doubts {
      */
     public void raiseOnInstrument(int instrument, StoredReason reason) {
         if (isInForce()) {
+            if (OF_TRADERS.contains(reason.cause())) {
+                state.instruments.cleared.revoke(instrument);
+            }
             onInstruments.raise(instrument, stored(reason), state.progress.position());
         }
     }
@@ -106,6 +112,21 @@ public final class Doubts {
         tieAllWhoHaveHeld(instrument, new Tie(instrument, cause));
     }
 
+    /** Whether the instrument has a doubt that must flag whoever trades it, even if that leaves them with none. */
+    public boolean tiesTraders(int instrument) {
+        return onInstruments.of(instrument).stream().anyMatch(reason -> OF_TRADERS.contains(reason.cause()))
+                && state.versions.has(RuleChange.FORMER_HOLDERS_FLAGGED);
+    }
+
+    /** Follows each booked trade. */
+    public void traded(int account, int instrument) {
+        if (tiesTraders(instrument)) {
+            OF_TRADERS.stream()
+                    .filter(cause -> isOnInstrument(instrument, cause))
+                    .forEach(cause -> effects.toAccount(account, new AccountEffect.Tied(new Tie(instrument, cause))));
+        }
+    }
+
     /** Makes an open doubt flag each account that has ever held this instrument. */
     public void tieAllWhoHaveHeld(int held, Tie tie) {
         if (state.versions.has(RuleChange.FORMER_HOLDERS_FLAGGED)) {
@@ -118,6 +139,9 @@ public final class Doubts {
         boolean wasOpen = onInstruments.end(instrument, cause);
         if (wasOpen && cause.canTie()) {
             effects.toHolders(new BookEffect.Untied(new Tie(instrument, cause)));
+        }
+        if (cause == Reason.Cause.DISPUTED_ACTION) {
+            state.disputes.ended(instrument);
         }
         return wasOpen;
     }

@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.flags;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.prices.SuspectOptions;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
@@ -26,6 +27,9 @@ import org.shortfall.model.Version;
  * so it is judged by its underlying's move, and by the most that the option could pay.
  */
 public final class SuspectFills {
+    /** The trusted mark is at most this old, so it speaks for any later fill. */
+    private static final long OLD_NS = TimeUnit.MINUTES.toNanos(1);
+
     private final Sections state;
     private final InstrumentTable instruments;
     private final Adjustments adjustments;
@@ -52,10 +56,15 @@ public final class SuspectFills {
         if (isOption ? isPlainOptionPrice(instrument, price) : isPlainPrice(instrument, price)) {
             return false;
         }
+        if (state.undatedFills.suggestsOldShares(instrument, price, timeNs)) {
+            return true;
+        }
         long present = inPresentShares(instrument, price, timeNs);
         Terms terms = instruments.get(instrument).terms();
         // The fill is believed if it suits either the mark in force or the last trusted market price. The mark may be
-        // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
+        // a misprint or an override, and neither is a reason to doubt a fill at the market's real price. A late fill
+        // may
+        // suit the mark of its own time instead.
         if (isOption) {
             return isAboveCeiling(instrument, present) || !state.prices.jumps.admitsFill(instrument, present);
         }
@@ -64,7 +73,12 @@ public final class SuspectFills {
         Version version = state.versions.active();
         return !isUnpriced
                 && !Plausibility.ofFill(terms, mark, present, version)
-                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
+                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version)
+                && !(timeNs != 0
+                        && timeNs < state.calendar.bodyNs() - OLD_NS
+                        && version.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                        && Plausibility.ofFill(
+                                terms, state.prices.history.markAt(instrument, timeNs, mark), present, version));
     }
 
     private long inPresentShares(int instrument, long price, long timeNs) {
@@ -122,6 +136,9 @@ public final class SuspectFills {
     }
 
     private Phrase describe(int instrument, long price, long timeNs) {
+        if (state.undatedFills.suggestsOldShares(instrument, price, timeNs)) {
+            return Phrase.of(Wording.UNDATED_AT_A_SPLIT);
+        }
         return instruments.isOption(instrument)
                         && isAboveCeiling(instrument, inPresentShares(instrument, price, timeNs))
                 ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))

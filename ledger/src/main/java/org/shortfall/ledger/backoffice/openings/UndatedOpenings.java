@@ -184,6 +184,7 @@ public final class UndatedOpenings {
     }
 
     public Verdict take(UnknownTime time) {
+        state.undatedFills.note(time);
         if (state.versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME)) {
             state.times.noteGiven(state.names.accounts().intern(time.account()), time.givenNs());
         }

@@ -48,6 +48,10 @@ public final class Actions {
         Terms terms = instruments.get(id).terms();
         if (adjustment.settlement() != null) {
             return adjustment.settlement().price() == expiry.price() ? Verdict.DUPLICATE : Verdict.CONFLICT;
+        } else if (names.isOfBoughtStock(expiry.instrument()) && state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
+            return Verdict.refused(
+                    "%1$s has been merged into %2$s, so this would settle %2$s. If that is meant, name it"
+                            .formatted(expiry.instrument(), names.name(id)));
         }
         String objection = objectionToSettling(id);
         if (objection != null) {
@@ -66,13 +70,15 @@ public final class Actions {
                 terms.currency(),
                 terms.multiplier(),
                 expiry.price(),
-                state.prices.lapses.isDoubtful(id, expiry.price()));
+                (expiry.lapsesInTheMoney() && state.propagation.isTaking())
+                        || state.prices.lapses.isDoubtful(id, expiry.price()));
         adjustments.set(id, adjustment.settledAt(settlement));
         if (settlement.awaitsDeliveries()) {
             state.prices.lapses.raise(id);
         } else {
             effects.expired(settlement);
         }
+        state.arrivals.settled(id);
         state.postings.settled(id);
         // Fills that waited for a split of the underlying have nothing to wait for now.
         state.met.add(Need.instrument(id));

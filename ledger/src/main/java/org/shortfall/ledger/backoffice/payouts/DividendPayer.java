@@ -2,7 +2,6 @@ package org.shortfall.ledger.backoffice.payouts;
 
 import java.math.BigDecimal;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,10 +11,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
-import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
+import org.shortfall.ledger.backoffice.prices.Ticks;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -25,13 +24,12 @@ import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.DividendPayment;
 import org.shortfall.ledger.effects.Effects;
-import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
-import org.shortfall.model.Kind;
-import org.shortfall.model.Limits;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -83,6 +81,11 @@ public final class DividendPayer {
                     && first.exTimeNs() == dividend.exTimeNs();
             return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
         }
+        String tooLate = ofLateness(dividend, id);
+        if (tooLate != null) {
+            return Verdict.refused(Objects.requireNonNullElse(
+                    ofRepeat(dividend, id), tooLate + ", so book its dividend as cash movements"));
+        }
         String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
         if (refusal != null) {
             return Verdict.refused(refusal);
@@ -92,17 +95,52 @@ public final class DividendPayer {
         return Verdict.SAVED;
     }
 
+    /** The instrument of the dividend that has this identity. */
+    public int payerOf(NumberedId id) {
+        return Objects.requireNonNull(dividends.find(id)).instrument();
+    }
+
+    /** Whether it is another copy of a dividend that the instrument has. */
+    public boolean hasTwin(Dividend dividend, int id) {
+        return dividend.amount() > 0 ? ofRepeat(dividend, id) != null : dividends.twinOf(id, dividend) != null;
+    }
+
     private String symbolOf(Dividend dividend) {
         return state.names.instruments().symbolAt(dividend.instrument(), dividend.exTimeNs());
+    }
+
+    /** What has happened since the ex time that hides who held the instrument then, or null. */
+    private @Nullable String ofLateness(Dividend dividend, int id) {
+        long exTimeNs = dividend.exTimeNs();
+        if (!isInAnyOrder()) {
+            return null;
+        } else if (state.arrivals.maySettleAfter(id, exTimeNs)) {
+            return dividend.instrument() + " has been settled";
+        } else if (state.arrivals.hasMergedSince(id, exTimeNs)
+                || state.names.instruments().isOfBoughtStock(dividend.instrument())) {
+            return dividend.instrument() + " has been in a merger";
+        }
+        // A statement's break may have been the dividend, and an account that opened after the split has no old shares.
+        return hasSplitSince(id, exTimeNs) && state.cutOffs.coversAny(exTimeNs)
+                ? dividend.instrument() + " has split since the ex time, and some account has had a statement"
+                : null;
+    }
+
+    private boolean hasSplitSince(int id, long timeNs) {
+        SplitHistory splits = state.adjustments.of(id).splits();
+        return splits != null && splits.eraAt(timeNs) != splits.presentEra();
+    }
+
+    private boolean isInAnyOrder() {
+        return state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER);
     }
 
     private @Nullable String refusal(Dividend dividend, int id) {
         String name = dividend.instrument();
         Validator.dividend(name, state.instruments.get(id).terms().kind());
-        SplitHistory splits = state.adjustments.of(id).splits();
         if (state.adjustments.isSettled(id)) {
             return name + " has been settled, so book its dividend as cash movements";
-        } else if (splits != null && splits.eraAt(dividend.exTimeNs()) != splits.presentEra()) {
+        } else if (hasSplitSince(id, dividend.exTimeNs()) && !isInAnyOrder()) {
             return name + " has split since the ex time, so book its dividend as cash movements";
         }
         String repeat = ofRepeat(dividend, id);
@@ -170,12 +208,12 @@ public final class DividendPayer {
                 .orElse(null);
     }
 
-    /** What this shard's own fills have against a dividend, or null. */
+    /** What this shard's own fills have against a dividend, or null. From version 5 it is paid, and doubted. */
     @Nullable
     public String objection(Dividend dividend) {
         int id = state.names.instruments().id(symbolOf(dividend));
         long forgottenNs = state.instruments.isListed(id) ? state.recentFills.forgottenUntilNs(id) : 0;
-        return forgottenNs < dividend.exTimeNs() || dividends.find(dividend.id()) != null
+        return forgottenNs < dividend.exTimeNs() || dividends.find(dividend.id()) != null || isInAnyOrder()
                 ? null
                 : "the dividend of %s is too late for shard %d, which can no longer tell its fills apart up to %s: book it as cash movements"
                         .formatted(dividend.instrument(), state.progress.tag().shard(), Times.toInstant(forgottenNs));
@@ -193,14 +231,17 @@ public final class DividendPayer {
                 .collect(Collectors.partitioningBy(entry -> !state.adjustments.isSettled(entry.instrument())));
         Objects.requireNonNull(byHeld.get(false)).forEach(dividends::forget);
         List<Entry> payable = Objects.requireNonNull(byHeld.get(true));
-        pay(payable, false, true);
+        Map<Boolean, List<Entry>> bySplit = payable.stream()
+                .collect(Collectors.partitioningBy(entry -> isInAnyOrder()
+                        && hasSplitSince(entry.instrument(), entry.dividend().exTimeNs())));
+        pay(Objects.requireNonNull(bySplit.get(false)), false, true);
+        Objects.requireNonNull(bySplit.get(true)).forEach(this::payInOldShares);
         for (Entry entry : payable) {
             payWhereStatementsLackedIt(entry);
             doubtIfTooLate(entry);
             doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
-            dividends.markPaid(entry);
-            lowerMark(entry, marks);
+            new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
         }
     }
 
@@ -231,13 +272,51 @@ public final class DividendPayer {
 
     /** A split that comes late changes what was held at the ex times after it. */
     public void around(int stock, long effectiveNs, Runnable split) {
+        ExMarks marks = new ExMarks(state, tick -> new Ticks(state, effects).tick(tick));
         List<Entry> later = dividends.paid(stock).stream()
                 .filter(dividend -> dividend.exTimeNs() >= effectiveNs)
                 .map(dividend -> new Entry(stock, dividend))
                 .toList();
+        // A price in the old shares has been lowered by amounts that are for the new ones.
+        boolean lowersAgain = !later.isEmpty()
+                && isInAnyOrder()
+                && !state.adjustments.isSettled(stock)
+                && marks.raiseOldMark(stock, effectiveNs, later);
         pay(later, true, true);
         split.run();
         pay(later, false, true);
+        for (Entry entry : later) {
+            if (isInAnyOrder()) {
+                doubtPriceAndOptions(entry);
+            }
+            if (lowersAgain) {
+                marks.lower(entry);
+            }
+        }
+    }
+
+    /** What was held at the ex time is what was held at the next split, less the fills in between. */
+    private void payInOldShares(Entry entry) {
+        long exTimeNs = entry.dividend().exTimeNs();
+        SplitHistory splits =
+                Objects.requireNonNull(state.adjustments.of(entry.instrument()).splits());
+        int era = splits.eraAt(exTimeNs);
+        long lastOldNs = splits.conversions().get(era).effectiveNs() - 1;
+        DividendPayment payment = payment(entry.instrument(), List.of(entry.dividend()), false, true);
+        ClosedPasts pasts = state.statements.cutOffsOver(exTimeNs);
+        effects.toHolders(new BookEffect.DividendsBeforeSplit(payment, era, lastOldNs, pasts));
+        BitSet paying = new BitSet();
+        paying.set(entry.instrument());
+        state.recentFills.since(exTimeNs, paying).stream()
+                .filter(fill -> fill.timeNs() <= lastOldNs)
+                .forEach(fill -> takeBackOn(fill, payment, pasts));
+    }
+
+    private void takeBackOn(RecentFills.Trade fill, DividendPayment payment, ClosedPasts pasts) {
+        BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
+        effects.toAccount(
+                fill.account(),
+                new AccountEffect.DividendOnTrade(payment, pasts.of(fill.account()), undone, fill.timeNs()));
     }
 
     /** What was held at an ex time is what is held now, less the fills since. All share one search of the accounts. */
@@ -261,11 +340,7 @@ public final class DividendPayer {
         ClosedPasts pasts = state.statements.cutOffsOver(firstNs);
         effects.toHolders(new BookEffect.DividendsDue(payments, pasts));
         for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
-            DividendPayment payment = Objects.requireNonNull(payments.get(fill.instrument()));
-            BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
-            effects.toAccount(
-                    fill.account(),
-                    new AccountEffect.DividendOnTrade(payment, pasts.of(fill.account()), undone, fill.timeNs()));
+            takeBackOn(fill, Objects.requireNonNull(payments.get(fill.instrument())), pasts);
         }
     }
 
@@ -280,10 +355,7 @@ public final class DividendPayer {
                 movesCash);
     }
 
-    /**
-     * Doubts the instrument if fills since the ex time are no longer kept. Every shard is asked before a dividend is
-     * accepted, so this happens only if they were dropped between the asking and now.
-     */
+    /** Doubts the instrument if fills since the ex time are no longer kept. */
     private void doubtIfTooLate(Entry entry) {
         if (state.recentFills.forgottenUntilNs(entry.instrument())
                 >= entry.dividend().exTimeNs()) {
@@ -292,6 +364,7 @@ public final class DividendPayer {
                     StoredReason.of(Reason.Cause.LATE_DIVIDEND)
                             .withInstrument(entry.dividend().instrument())
                             .withInput(entry.dividend().id()));
+            state.doubts.tieAllWhoHaveHeld(entry.instrument(), new Tie(entry.instrument(), Reason.Cause.LATE_DIVIDEND));
         }
     }
 
@@ -305,41 +378,6 @@ public final class DividendPayer {
                     entry.instrument(),
                     dividend.exTimeNs(),
                     Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
-        }
-    }
-
-    public void lowerLateMark(int id, long timeNs, Consumer<Tick> marks) {
-        if (state.instruments.latestTick(id).timeNs() == timeNs) {
-            dividends.paid(id).stream()
-                    .sorted(Comparator.comparingLong(Dividend::exTimeNs))
-                    .forEach(dividend -> lowerMark(new Entry(id, dividend), marks));
-        }
-    }
-
-    /**
-     * Otherwise equity would count the dividend twice until the market opens. A bond's price leaves out its coupon, and
-     * an opening price has no time to judge it by. The price is lowered in the shares of the ex time, and any later split
-     * converts it.
-     */
-    private void lowerMark(Entry entry, Consumer<Tick> marks) {
-        int id = entry.instrument();
-        Quote latest = state.instruments.latestTick(id);
-        SplitHistory splits = state.adjustments.of(id).splits();
-        long timeNs = latest.timeNs() + 1;
-        long mark = state.adjustments.marketMark(id);
-        if (splits != null) {
-            int era = state.versions.has(RuleChange.LATE_PRICES_GO_EX)
-                    ? splits.eraAt(entry.dividend().exTimeNs())
-                    : splits.presentEra();
-            timeNs = Math.max(
-                    timeNs, era == 0 ? 0 : splits.conversions().get(era - 1).effectiveNs());
-            mark = era == splits.presentEra() ? mark : splits.price(era);
-        }
-        if (state.instruments.get(id).terms().kind() == Kind.STOCK
-                && latest.timeNs() != ListedInstrument.NEVER_TICKED
-                && timeNs <= entry.dividend().exTimeNs()) {
-            long price = Math.clamp(mark - entry.dividend().amount(), 0, Limits.MAX_PRICE);
-            marks.accept(new Tick(state.names.instruments().nameToPrice(id, timeNs), price, timeNs));
         }
     }
 }

@@ -6,6 +6,7 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.definitions.Renamings;
+import org.shortfall.ledger.backoffice.payouts.ExMarks;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
 import org.shortfall.ledger.backoffice.splits.OptionAdjuster;
 import org.shortfall.ledger.backoffice.splits.Splits;
@@ -49,13 +50,13 @@ public final class Ticks {
     }
 
     /** Each dividend that lowers a price dates it a nanosecond later, so such a price is never a microsecond later. */
-    static boolean mayBeLoweredFrom(long pricedNs, long timeNs) {
+    public static boolean mayBeLoweredFrom(long pricedNs, long timeNs) {
         return timeNs >= pricedNs && timeNs - pricedNs < 1_000;
     }
 
     public Verdict tick(Tick tick) {
         if (names.isOfBoughtStock(tick.instrument())) {
-            return Verdict.DUPLICATE;
+            return ofBoughtStock(tick);
         }
         int id = names.idAt(tick.instrument(), tick.timeNs());
         if (instruments.isListed(id) && instruments.isOption(id) && state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
@@ -153,12 +154,25 @@ public final class Ticks {
 
     /** A price from before a dividend that has been paid still has the dividend in it. */
     private Verdict takeAndLower(Tick tick) {
-        Verdict verdict = tick(tick);
         int id = names.idAt(tick.instrument(), tick.timeNs());
-        if (verdict.equals(Verdict.SAVED) && state.dividends.anyPaidAfter(id, tick.timeNs())) {
-            state.payer.lowerLateMark(id, tick.timeNs(), this::tick);
-        }
-        return verdict;
+        return state.dividends.anyPaidAfter(id, tick.timeNs()) && instruments.isListed(id)
+                ? new ExMarks(state, this::tick).late(id, tick.timeNs(), () -> tick(tick))
+                : tick(tick);
+    }
+
+    /** A merged stock's price is not its buyer's, but one from before its ratio decides what the fractions are paid. */
+    private Verdict ofBoughtStock(Tick tick) {
+        int id = names.idAt(tick.instrument(), tick.timeNs());
+        SplitHistory splits = adjustments.of(id).splits();
+        boolean paysFractions = state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                && !names.survives(id)
+                && splits != null
+                && splits.eraAt(tick.timeNs()) != splits.presentEra()
+                && tick.timeNs() >= 0
+                && !instruments.refusesPrice(id, tick.price());
+        return paysFractions && takeInItsEra(id, tick.price(), tick.timeNs(), adjustments::set)
+                ? Verdict.SAVED
+                : Verdict.DUPLICATE;
     }
 
     private boolean isMarkedByItsFeed(int id) {
@@ -266,6 +280,9 @@ public final class Ticks {
         change.accept(id, adjustment.withSplits(history.withTick(Quote.seen(price, timeNs))));
         if (history.eraAt(timeNs) == history.presentEra() || history.isCarried()) {
             state.undatedPrices.replaced(id);
+        }
+        if (history.eraAt(timeNs) != history.presentEra()) {
+            state.fractions.priced(id);
         }
         return true;
     }

@@ -32,6 +32,11 @@ public final class Adjustments implements Section {
     private final Effects effects;
     private final SortedMap<Integer, Adjustment> byInstrument = new ConcurrentSkipListMap<>();
     private final BitSet adjusted = new BitSet();
+
+    // Late fills come many at a time, and each needs what all its instrument's splits owe.
+    private Adjustment lastAsked = Adjustment.NONE;
+    private List<Payout> lastPayouts = List.of();
+
     private long latestConversionNs;
     private ObjIntConsumer<Adjustment> onChanged = (_, _) -> {};
 
@@ -80,7 +85,12 @@ public final class Adjustments implements Section {
     }
 
     public Payouts payouts(int id) {
-        return new Payouts(id, instruments.get(id).terms().currency(), of(id).payouts());
+        Adjustment adjustment = of(id);
+        if (!adjustment.equals(lastAsked)) {
+            lastAsked = adjustment;
+            lastPayouts = adjustment.payouts();
+        }
+        return new Payouts(id, instruments.get(id).terms().currency(), lastPayouts);
     }
 
     /** Sets the mark that follows, and corrects what earlier splits have paid if that changes too. */

@@ -6,12 +6,15 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
@@ -29,10 +32,28 @@ import org.shortfall.model.naming.OsiSymbol;
  * option its name here, if that split or an adjustment whose time came since has changed it.
  */
 public record OwnShares(Sections state, long acceptedNs) {
-    public Input restate(Input sent) {
-        Input carried = state.names.instruments().formerOwners.isEmpty() && !state.splitAgreement.mayBeAhead()
-                ? sent
-                : withOwnName(sent);
+    /** An input that can't be restated, such as a change of terms that still wait, stays as it came. */
+    public Input of(Input sent) {
+        try {
+            Input named = state.names.instruments().formerOwners.isEmpty() && !state.splitAgreement.mayBeAhead()
+                    ? sent
+                    : withOwnName(sent);
+            int id = FirmOrder.instrumentOf(named)
+                    .map(state.names.instruments()::id)
+                    .orElse(Names.UNKNOWN);
+            return state.instruments.isListed(id)
+                            && (!state.instruments.isOption(id)
+                                    || state.adjustments.of(id).splits() != null)
+                            && state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                    ? new ActionsAhead(state, id, acceptedNs).restate(named)
+                    : restate(named);
+        } catch (InvalidInputException e) {
+            return sent;
+        }
+    }
+
+    /** From version 5, this is only for an option that has no history to go by. */
+    private Input restate(Input carried) {
         Instrument terms = state.splitAgreement.mayBeAhead() ? termsFor(carried) : null;
         if (terms == null || !terms.kind().isOption()) {
             return carried;
@@ -53,7 +74,7 @@ public record OwnShares(Sections state, long acceptedNs) {
                             old.underlyingPrice() == null
                                     ? null
                                     : new Ratio(split.newShares(), split.oldShares()).price(old.underlyingPrice()));
-                case Expiry old -> new Expiry(old.instrument(), ratio.price(old.price()));
+                case Expiry old -> old.at(ratio.price(old.price()));
                 default -> input;
             };
         }
@@ -67,7 +88,7 @@ public record OwnShares(Sections state, long acceptedNs) {
                 InstrumentChange.ofRisk(ownName(it.instrument(), it.underlying()), RiskTerms.NONE)
                         .then(it);
             case Scenarios it -> new Scenarios(ownName(it.instrument(), null), it.gains(), it.underlyingPrice());
-            case Expiry it -> new Expiry(ownName(it.instrument(), null), it.price());
+            case Expiry it -> it.of(ownName(it.instrument(), null));
             case PriceOverride it
             when !state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
                 new PriceOverride(ownName(it.instrument(), null), it.price(), it.operator(), it.reason(), it.timeNs());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
@@ -38,7 +39,7 @@ public final class Splits {
     private static final long CLOCK_LEAD_NS = 1_000_000_000L;
 
     /** Sources date one split by its record date, its pay date or its first trade. No stock splits twice so soon. */
-    private static final long TWINS_APART_NS = 14 * Times.NS_PER_DAY;
+    public static final long TWINS_APART_NS = 14 * Times.NS_PER_DAY;
 
     private static final int FINGERPRINT = 0;
 
@@ -60,9 +61,7 @@ public final class Splits {
     }
 
     public Verdict take(Split sent) {
-        // The deciding shard carries a split under the stock's present symbol.
-        long namedNs = state.propagation.isTaking() ? Long.MAX_VALUE : sent.effectiveNs();
-        Split split = sent.of(state.names.instruments().symbolAt(sent.instrument(), namedNs));
+        Split split = sent.of(symbolOf(sent));
         Split earlier = calendar.find(split);
         if (state.propagation.isTaking()) {
             return takeCarried(split, earlier);
@@ -94,6 +93,35 @@ public final class Splits {
         return Verdict.SAVED;
     }
 
+    /** The deciding shard carries a split under a name that the stock has now. */
+    String symbolOf(Split sent) {
+        return state.names
+                .instruments()
+                .symbolAt(sent.instrument(), state.propagation.isTaking() ? Long.MAX_VALUE : sent.effectiveNs());
+    }
+
+    /** Whether it is another source's copy of a split of the stock, or of one that was merged into it. */
+    boolean hasTwin(Split split, int stock) {
+        boolean isOfTarget = state.names.instruments().isOfBoughtStock(split.instrument());
+        return twinOf(split, isOfTarget ? calendar.of(stock) : ownSplits(stock), true) != null;
+    }
+
+    /** The calendar also keeps a merged stock's splits under its buyer, whose shares they did not convert. */
+    private SplitCalendar.OfStock ownSplits(int stock) {
+        SplitCalendar.OfStock all = calendar.of(stock);
+        if (!state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                || !state.names.instruments().formerOwners.hasBoughtSince(stock, 0)) {
+            return all;
+        }
+        List<Conversion> own = adjustments.of(stock).conversions();
+        List<Split> inEffect = all.inEffect().stream()
+                .filter(split -> own.stream()
+                        .anyMatch(it -> it.effectiveNs() == split.effectiveNs()
+                                && it.ratio().equals(new Ratio(split.newShares(), split.oldShares()))))
+                .toList();
+        return new SplitCalendar.OfStock(inEffect, all.toCome());
+    }
+
     /** Nothing of this shard's own stops a split that the deciding shard has accepted. */
     private Verdict takeCarried(Split split, @Nullable Split earlier) {
         int stock = state.names.instruments().id(split.instrument());
@@ -107,6 +135,8 @@ public final class Splits {
         if (earlier != null) {
             reach(stock, split.isImmediate() ? earlier.effectiveNs() : 0);
             return Verdict.DUPLICATE;
+        } else if (state.arrivals.hasMergedSince(stock, split.effectiveNs())) {
+            return Verdict.refused(afterMerger(split));
         }
         int source = state.names.sources().intern(split.source());
         if (state.identities.judge(source, split.sequence(), FINGERPRINT) == IdentityMatch.NEW) {
@@ -129,11 +159,21 @@ public final class Splits {
 
     private void schedule(Split split, int stock) {
         family(stock).stream().forEach(id -> converter.doubtIfTooLate(id, split.effectiveNs()));
+        IntStream.concat(
+                        IntStream.of(stock),
+                        instruments.optionsOn(stock).stream().mapToInt(id -> id))
+                .filter(id -> state.arrivals.maySettleAfter(id, split.effectiveNs()))
+                .forEach(id -> converter.doubt(id, Phrase.of(Wording.SETTLED_BEFORE_SPLIT)));
         calendar.add(split);
         reach(stock, Math.max(calendar.nowNs(), split.sentNs()));
         if (family(stock).stream().anyMatch(id -> instruments.latestTick(id).timeNs() >= split.effectiveNs())) {
             reach(stock, split.effectiveNs());
         }
+    }
+
+    private static String afterMerger(Split split) {
+        return "a stock has been merged into %s since the split's time, so reconcile its holders instead"
+                .formatted(split.instrument());
     }
 
     private @Nullable String refusalOfStock(String name, int stock) {
@@ -151,7 +191,7 @@ public final class Splits {
         } else if (calendar.toCome().size() >= SplitCalendar.MAX_TO_COME) {
             return "the limit of " + SplitCalendar.MAX_TO_COME + " splits to come is reached";
         }
-        SplitCalendar.OfStock others = calendar.of(stock);
+        SplitCalendar.OfStock others = ownSplits(stock);
         for (Split other : Stream.concat(others.inEffect().stream(), others.toCome().stream())
                 .toList()) {
             if (other.effectiveNs() == split.effectiveNs() && !split.isImmediate()) {
@@ -161,13 +201,16 @@ public final class Splits {
                         .formatted(name, Times.toInstant(other.effectiveNs()));
             }
         }
-        Split twin = state.versions.has(RuleChange.NEAR_TWINS) ? twinOf(split, others) : null;
+        if (state.arrivals.hasMergedSince(stock, split.effectiveNs())) {
+            return afterMerger(split);
+        }
+        Split twin = state.versions.has(RuleChange.NEAR_TWINS) ? twinOf(split, others, false) : null;
         if (twin != null) {
             return "%s already splits by that ratio at %s, by %s %d. If that one is wrong, undo it with the opposite ratio first"
                     .formatted(name, Times.toInstant(twin.effectiveNs()), twin.source(), twin.sequence());
         }
         if (state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
-            return others.count() < SplitCalendar.MAX_OF_STOCK
+            return calendar.of(stock).count() < SplitCalendar.MAX_OF_STOCK
                     ? null
                     : "%s has reached the limit of %d splits".formatted(name, SplitCalendar.MAX_OF_STOCK);
         }
@@ -185,13 +228,14 @@ public final class Splits {
      * A split of those days with much the same ratio, unless it has been undone. A source that numbers two within the hour
      * means two: no two ways to date one differ so little.
      */
-    private static @Nullable Split twinOf(Split split, SplitCalendar.OfStock others) {
+    private static @Nullable Split twinOf(Split split, SplitCalendar.OfStock others, boolean fromAnySource) {
         List<Split> near = Stream.concat(others.inEffect().stream(), others.toCome().stream())
                 .filter(other -> Math.abs(other.effectiveNs() - split.effectiveNs()) <= TWINS_APART_NS)
                 .toList();
         List<Split> twins = near.stream()
                 .filter(other -> hasRatio(other, split.newShares(), split.oldShares()))
-                .filter(other -> !other.source().equals(split.source())
+                .filter(other -> fromAnySource
+                        || !other.source().equals(split.source())
                         || Math.abs(other.effectiveNs() - split.effectiveNs()) >= Times.NS_PER_DAY / 24)
                 .toList();
         long undone = near.stream()
@@ -280,8 +324,13 @@ public final class Splits {
                 adjustedFirst.set(option, !isDone);
             }
         }
+        family.stream().forEach(id -> state.arrivals.beforeSplit(id, stock, ratio, split.effectiveNs()));
         List<RecentFills.Trade> early =
                 converter.convert(family, split.effectiveNs(), id -> conversion(id, ratio, split.effectiveNs()));
+        state.undatedFills.afterSplit(early);
+        if (family.get(stock)) {
+            state.fractions.afterSplit(stock);
+        }
         family.stream().forEach(id -> state.undated.split(id, split.effectiveNs()));
         if (!ratio.isWhole()) {
             state.unadjusted.doubtAllOn(

@@ -1,0 +1,75 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.splits.Splits;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.SymbolChange;
+
+/** A merger moves holdings share for share, as it arrives. This flags those that it moves unless that is plainly right. */
+record Mergers(Sections state) {
+    /** @param survivor whichever of the two keeps its id */
+    void before(int target, int buyer, int survivor, SymbolChange change) {
+        if (!state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
+            return;
+        }
+        state.disputes.booked(target, change);
+        long statedNs = change.effectiveNs();
+        long arrivedNs = statedNs == 0 ? state.arrivals.nowNs() : statedNs;
+        Conversion ratio = ratioOf(target, arrivedNs);
+        long mergedNs = statedNs == 0 && ratio != null ? ratio.effectiveNs() : arrivedNs;
+        state.arrivals.merged(survivor, mergedNs);
+        long one = state.adjustments.marketMark(target);
+        long other = state.adjustments.marketMark(buyer);
+        Conversion buyersSplit = state.adjustments.of(buyer).latestConversion();
+        if (ratio == null
+                && one != 0
+                && other != 0
+                && one != other
+                && !isInDoubt(survivor, Reason.Cause.LATE_SPLIT, target)) {
+            doubt(target, survivor, Wording.MERGED_AT_OTHER_PRICE);
+        } else if (state.dividends.latestPaidNs(buyer) > mergedNs
+                || (buyersSplit != null && buyersSplit.effectiveNs() > mergedNs)) {
+            doubt(target, survivor, Wording.MERGED_AFTER_ACTION);
+        } else if (survivor == buyer) {
+            state.arrivals.absorbed(target, mergedNs);
+        }
+        // The doubts of the one that loses its id end with it.
+        int loser = survivor == buyer ? target : buyer;
+        if (state.doubts.onInstruments.of(loser).stream()
+                .anyMatch(reason -> reason.cause().canTie())) {
+            doubt(loser, survivor, Wording.MERGED_IN_DOUBT);
+        }
+    }
+
+    /** Whether the target keeps its id, and a doubt that flags its holders already. */
+    private boolean isInDoubt(int survivor, Reason.Cause cause, int target) {
+        return survivor == target && state.doubts.isOnInstrument(target, cause);
+    }
+
+    /** The target's latest split, unless it went on trading for long after that. */
+    private @Nullable Conversion ratioOf(int target, long mergedNs) {
+        SplitHistory splits = state.adjustments.of(target).splits();
+        Conversion latest = state.adjustments.of(target).latestConversion();
+        return latest != null
+                        && (Objects.requireNonNull(splits).isCarried()
+                                || latest.effectiveNs() >= mergedNs - Splits.TWINS_APART_NS)
+                ? latest
+                : null;
+    }
+
+    private void doubt(int held, int survivor, Wording why) {
+        state.doubts.raiseOnInstrument(
+                survivor,
+                Reason.Cause.UNSURE_MERGER,
+                Phrase.of(why, state.names.instruments().name(held)));
+        state.doubts.tieAllWhoHaveHeld(held, new Tie(survivor, Reason.Cause.UNSURE_MERGER));
+    }
+}

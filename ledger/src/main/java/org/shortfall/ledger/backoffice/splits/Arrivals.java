@@ -1,0 +1,172 @@
+package org.shortfall.ledger.backoffice.splits;
+
+import java.time.LocalDate;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Ratio;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.instruments.JournalDays;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.LongRows;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.naming.OsiSymbol;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * When each instrument's inputs that bear no time arrived: its terms, its settlement and a merger into it. An action
+ * that is dated before that and comes after it may be in them already, or may have had to go first.
+ */
+public final class Arrivals implements Section {
+    // Each time is zero if it is unknown. A figure's time is followed by what it replaced, which is zero at first.
+    private static final int DEFINED_NS = 0;
+    private static final int STRIKE_NS = 1;
+    private static final int LIQUID_NS = 3;
+    private static final int PRICE_NS = 5;
+    private static final int SETTLED_NS = 6;
+    private static final int MERGED_NS = 7;
+    private static final int ABSORBED_NS = 8;
+
+    private final LongRows rows = new LongRows(ABSORBED_NS + 1);
+    private final Sections state;
+
+    public Arrivals(Sections state) {
+        this.state = state;
+    }
+
+    /** When the deciding shard took the input in hand. */
+    public long nowNs() {
+        return state.propagation.isTaking() ? state.propagation.acceptedNs() : state.calendar.bodyNs();
+    }
+
+    /** A user has stated the instrument's terms, and they are in force. */
+    public void stated(int id, @Nullable Instrument old) {
+        if (!isInForce()) {
+            return;
+        } else if (old == null) {
+            rows.clear(id);
+            rows.set(id, DEFINED_NS, nowNs());
+            return;
+        }
+        Instrument terms = state.instruments.given(id);
+        noteIfChanged(id, STRIKE_NS, old.strike(), terms.strike());
+        noteIfChanged(id, LIQUID_NS, old.liquidQuantity(), terms.liquidQuantity());
+        if (old.price() != terms.price()) {
+            rows.set(id, PRICE_NS, nowNs());
+        }
+    }
+
+    private void noteIfChanged(int id, int field, long before, long after) {
+        if (before != after) {
+            rows.set(id, field, nowNs());
+            rows.set(id, field + 1, before);
+        }
+    }
+
+    public void settled(int id) {
+        if (isInForce()) {
+            rows.set(id, SETTLED_NS, nowNs());
+        }
+    }
+
+    public void merged(int survivor, long timeNs) {
+        rows.set(survivor, MERGED_NS, Math.max(timeNs, rows.get(survivor, MERGED_NS)));
+    }
+
+    public void absorbed(int target, long timeNs) {
+        rows.set(target, ABSORBED_NS, timeNs);
+    }
+
+    /** From when a merged stock's holders have had all its buyer's actions, or zero if that is not certain. */
+    public long absorbedNs(int target) {
+        return rows.get(target, ABSORBED_NS);
+    }
+
+    /** Whether some of the stock's shares were still another's at this time. */
+    public boolean hasMergedSince(int stock, long timeNs) {
+        return isInForce()
+                && (timeNs < rows.get(stock, MERGED_NS)
+                        || state.names.instruments().formerOwners.hasBoughtSince(stock, timeNs));
+    }
+
+    /** Whether the instrument has been settled, and may still have been open at this time. */
+    public boolean maySettleAfter(int id, long timeNs) {
+        if (!isInForce() || !state.adjustments.isSettled(id)) {
+            return false;
+        }
+        long settledNs = rows.get(id, SETTLED_NS);
+        LocalDate expiry = state.instruments.get(id).expiry();
+        return timeNs < (settledNs == 0 ? nowNs() : settledNs)
+                && (expiry == null || JournalDays.dayAt(timeNs) <= expiry.toEpochDay());
+    }
+
+    /**
+     * A split is about to convert these terms. A figure that was lately changed to just what the split makes of it goes
+     * back, so that it is converted once. Any other from after the split's time is doubted.
+     */
+    void beforeSplit(int id, int stock, Ratio ratio, long effectiveNs) {
+        if (!isInForce()) {
+            return;
+        }
+        Instrument terms = state.instruments.given(id);
+        long pricedNs = state.instruments.latestTick(id).timeNs();
+        boolean isPriced = pricedNs != ListedInstrument.NEVER_TICKED;
+        long strike =
+                unconverted(id, STRIKE_NS, terms.strike(), effectiveNs, old -> OsiSymbol.inCents(ratio.price(old)));
+        strike = strike == terms.strike() ? unconverted(id, STRIKE_NS, strike, effectiveNs, ratio::price) : strike;
+        long liquid = unconverted(id, LIQUID_NS, terms.liquidQuantity(), effectiveNs, ratio::liquidQuantity);
+        if (!ratio.isWhole() && id != stock) {
+            // The split leaves these as they are, and the option is doubted until it is adjusted.
+            return;
+        }
+        // An option that came with its stock is in the same shares as that, and one with an earlier price is in the
+        // old.
+        boolean isNewSeries = id != stock
+                && rows.get(stock, DEFINED_NS) < effectiveNs
+                && rows.get(id, DEFINED_NS) > effectiveNs
+                && !(isPriced && pricedNs < effectiveNs);
+        if (isNewSeries
+                || (strike == terms.strike() && rows.get(id, STRIKE_NS) > effectiveNs)
+                || (liquid == terms.liquidQuantity()
+                        && liquid != Instrument.ALWAYS_LIQUID
+                        && rows.get(id, LIQUID_NS) > effectiveNs)) {
+            state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.TERMS_BEFORE_SPLIT));
+        }
+        if (!isPriced
+                && (rows.get(id, PRICE_NS) > effectiveNs
+                        || (strike != terms.strike() && rows.get(id, PRICE_NS) >= rows.get(id, STRIKE_NS)))) {
+            state.doubts.raiseOnInstrument(id, Reason.Cause.UNDATED_PRICE, Phrase.NONE);
+        }
+        if (strike != terms.strike() || liquid != terms.liquidQuantity()) {
+            state.instruments.define(
+                    id, terms.resized(terms.price(), terms.exactMultiplier(), strike, liquid, terms.deliverable()));
+        }
+    }
+
+    private long unconverted(int id, int field, long present, long effectiveNs, LongUnaryOperator split) {
+        long before = rows.get(id, field + 1);
+        boolean isOfThisSplit = before != 0
+                && rows.get(id, field) >= effectiveNs - Splits.TWINS_APART_NS
+                && split.applyAsLong(before) == present;
+        return isOfThisSplit ? before : present;
+    }
+
+    private boolean isInForce() {
+        return state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER);
+    }
+
+    @Override
+    public Items freeze() {
+        return rows.freeze();
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        var _ = rows.restore(item);
+    }
+}

@@ -1,0 +1,235 @@
+package org.shortfall.ledger.backoffice.splits;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.RecentKeys;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.DisputedAction;
+import org.shortfall.model.DisputedAction.Sort;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Input;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Corporate actions that may be true and are not booked, whatever the cause. Only their sender would hear of that, so each
+ * flags all who have held the instrument, in every shard. Only another copy of an action that is booked flags nobody.
+ */
+public final class Disputes implements Section {
+    /** In place of the key of an action whose booking would end the dispute. */
+    private static final long UNTIL_CONFIRMED = 0;
+
+    private static final int MOST_AWAITED = 100;
+
+    /** So that a file which is loaded every day does not undo a confirmation. */
+    public final RecentKeys raised = new RecentKeys();
+
+    private final Sections state;
+
+    /** By instrument, the keys of the actions that its doubt waits for. */
+    private final SortedMap<Integer, SortedSet<Long>> awaited = new TreeMap<>();
+
+    /** It is empty between inputs. */
+    private final List<DisputedAction> toCarry = new ArrayList<>();
+
+    public Disputes(Sections state) {
+        this.state = state;
+    }
+
+    /** Takes any input. A shard's verdict on a carried one is heard by nobody, so that counts too. */
+    public Verdict around(Input input, Supplier<Verdict> take) {
+        int id = state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER) ? concerned(input) : Names.UNKNOWN;
+        Verdict verdict = take.get();
+        if (id == Names.UNKNOWN) {
+            return verdict;
+        } else if (verdict.outcome() == Outcome.SAVED) {
+            booked(id, input);
+        } else if (verdict.outcome() == Outcome.CONFLICT) {
+            int other = state.names.instruments().survivor(ofEarlierCopy(input, id));
+            raise(id, input, other != Names.UNKNOWN);
+            if (other != id && state.instruments.isListed(other)) {
+                raise(other, input, true);
+            }
+        } else if (verdict.outcome() == Outcome.REFUSED && !isAllowedFor(input, id)) {
+            raise(id, input, false);
+        }
+        return verdict;
+    }
+
+    /** The instrument whose holders the input would change. It is unknown unless the input is an action that can apply to it. */
+    private int concerned(Input input) {
+        InstrumentNames names = state.names.instruments();
+        return switch (input) {
+            case Split it -> ifOf(names.id(state.splits.symbolOf(it)), kind -> kind == Kind.STOCK);
+            case Dividend it ->
+                ifOf(
+                        names.id(names.symbolAt(it.instrument(), it.exTimeNs())),
+                        kind -> kind == Kind.STOCK || kind == Kind.BOND);
+            case Expiry it -> ifOf(names.id(it.instrument()), kind -> kind != Kind.FX && kind != Kind.INDEX);
+            // A row with no time may mean another contract, and so may one that follows an adjustment which still
+            // waits.
+            case OptionAdjustment it
+            when it.effectiveNs() != OptionAdjustment.UNSTATED -> {
+                int option = names.idAt(it.instrument(), it.effectiveNs() - 1);
+                yield state.unadjusted.holdsBack(option, it.effectiveNs() - 1)
+                        ? Names.UNKNOWN
+                        : ifOf(option, Kind::isOption);
+            }
+            // Only a merger changes holdings.
+            case SymbolChange it
+            when names.symbol(it.newSymbol()).equals(it.newSymbol())
+                    && ifOf(names.id(it.newSymbol()), kind -> kind == Kind.STOCK) != Names.UNKNOWN ->
+                ifOf(names.id(it.instrument()), kind -> kind == Kind.STOCK);
+            default -> Names.UNKNOWN;
+        };
+    }
+
+    private int ifOf(int id, Predicate<Kind> suits) {
+        return state.instruments.isListed(id)
+                        && suits.test(state.instruments.get(id).terms().kind())
+                ? id
+                : Names.UNKNOWN;
+    }
+
+    /** Unknown if the conflict is only with another kind of input that has its number. */
+    private int ofEarlierCopy(Input input, int id) {
+        return switch (input) {
+            case Split it -> {
+                Split earlier = state.calendar.find(it);
+                yield earlier == null
+                        ? Names.UNKNOWN
+                        : state.names.instruments().id(earlier.instrument());
+            }
+            case Dividend it -> state.payer.payerOf(it.id());
+            default -> id;
+        };
+    }
+
+    /** Whether the action is booked under another identity, or the lack of it flags the holders already. */
+    private boolean isAllowedFor(Input input, int id) {
+        return switch (input) {
+            case Split split -> state.splits.hasTwin(split, id);
+            case Dividend dividend -> state.payer.hasTwin(dividend, id);
+            case OptionAdjustment _ -> state.doubts.isOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
+            default -> false;
+        };
+    }
+
+    private void raise(int id, Input action, boolean isCorrection) {
+        DisputedAction dispute = describe(id, action, isCorrection);
+        var _ = take(id, dispute);
+        if (!state.propagation.isTaking()) {
+            toCarry.add(dispute);
+        }
+    }
+
+    public Verdict take(DisputedAction dispute) {
+        return take(state.instruments.listedId(dispute.instrument()), dispute);
+    }
+
+    private Verdict take(int id, DisputedAction dispute) {
+        long key = RecentKeys.key(
+                dispute.instrument(), dispute.sort().name(), dispute.figures(), String.valueOf(dispute.isCorrection()));
+        if (raised.has(key)) {
+            return Verdict.DUPLICATE;
+        }
+        raised.put(key, state.calendar.bodyNs());
+        SortedSet<Long> keys = awaited.computeIfAbsent(id, _ -> new TreeSet<>());
+        keys.add(dispute.isCorrection() || keys.size() >= MOST_AWAITED ? UNTIL_CONFIRMED : keyOfBooking(dispute));
+        String sort = dispute.sort().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        state.doubts.raiseOnAllWhoHaveHeld(
+                id, Reason.Cause.DISPUTED_ACTION, Phrase.of(Wording.UNBOOKED_ACTION, sort, dispute.figures()));
+        if (dispute.sort() == Sort.SPLIT || dispute.sort() == Sort.SYMBOL_CHANGE) {
+            Tie tie = new Tie(id, Reason.Cause.DISPUTED_ACTION);
+            state.instruments.optionsOn(id).forEach(option -> state.doubts.tieAllWhoHaveHeld(option, tie));
+        }
+        return Verdict.SAVED;
+    }
+
+    /** This action of the instrument is booked, or is about to be. */
+    public void booked(int id, Input action) {
+        SortedSet<Long> keys = awaited.get(id);
+        if (keys != null && keys.remove(keyOfBooking(describe(id, action, false))) && keys.isEmpty()) {
+            state.doubts.endOnInstrument(id, Reason.Cause.DISPUTED_ACTION);
+        }
+    }
+
+    /** The instrument's doubt has ended, by whatever means. */
+    public void ended(int id) {
+        awaited.remove(id);
+    }
+
+    /** An instrument has one settlement, so any that is booked replaces a misprint. The same goes for an option's terms. */
+    private static long keyOfBooking(DisputedAction dispute) {
+        boolean isReplaced = dispute.sort() == Sort.SETTLEMENT || dispute.sort() == Sort.ADJUSTMENT;
+        return RecentKeys.key(dispute.sort().name(), isReplaced ? "" : dispute.figures());
+    }
+
+    /** Those that the input in hand has raised. */
+    public List<DisputedAction> takeNew() {
+        List<DisputedAction> taken = List.copyOf(toCarry);
+        toCarry.clear();
+        return taken;
+    }
+
+    /** The figures are stored, so their form must never change. */
+    private DisputedAction describe(int id, Input action, boolean isCorrection) {
+        BiFunction<Sort, String, DisputedAction> of =
+                (sort, figures) -> new DisputedAction(state.names.instruments().name(id), sort, figures, isCorrection);
+        return switch (action) {
+            case Split it ->
+                of.apply(
+                        Sort.SPLIT,
+                        it.newShares() + " for " + it.oldShares() + (it.isImmediate() ? "" : at(it.effectiveNs())));
+            case Dividend it -> of.apply(Sort.DIVIDEND, Decimals.format(it.amount()) + at(it.exTimeNs()));
+            case Expiry it -> of.apply(Sort.SETTLEMENT, Decimals.format(it.price()));
+            case SymbolChange it -> of.apply(Sort.SYMBOL_CHANGE, it.instrument() + " to " + it.newSymbol());
+            case OptionAdjustment it -> of.apply(Sort.ADJUSTMENT, it.instrument() + at(it.effectiveNs()));
+            default -> throw new IllegalArgumentException(action + " is no corporate action");
+        };
+    }
+
+    private static String at(long timeNs) {
+        return " at " + Times.toInstant(timeNs);
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(
+                awaited.entrySet().stream()
+                        .flatMap(each -> each.getValue().stream().map(key -> Map.entry(each.getKey(), key)))
+                        .toList(),
+                (each, out) -> out.varint(each.getKey()).i64(each.getValue()));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        awaited.computeIfAbsent((int) item.varint(), _ -> new TreeSet<>()).add(item.i64());
+    }
+}

@@ -1,0 +1,377 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.call;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.ContractDesk.hold;
+import static org.shortfall.ledger.ContractDesk.restart;
+import static org.shortfall.ledger.ContractDesk.split;
+import static org.shortfall.ledger.ContractDesk.terms;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
+import static org.shortfall.model.Reason.Cause.ESTIMATED_FRACTION;
+import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
+import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
+import static org.shortfall.model.Reason.Cause.SUSPECT_FILL;
+import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.UnknownTime;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+
+/** Actions that come late, early or corrected. At 100 s, A holds 1,000 X at 100, B holds 1,000 Y at 100, and C nothing. */
+class ActionOrderTest {
+    private final Desk desk = new Desk(
+            stock("X", 100),
+            stock("Y", 100),
+            account("A", 0),
+            account("B", 0),
+            account("C", 0),
+            new OpeningPosition("A", "", "X", 1000),
+            new OpeningPosition("B", "", "Y", 1000));
+
+    @BeforeEach
+    void open() {
+        desk.tick("X", "100", 1);
+        desk.tick("Y", "100", 1);
+        desk.clock(100);
+    }
+
+    private static Dividend dividend(long sequence, String stock, String amount, long exS) {
+        return new Dividend("dividends", sequence, stock, price(amount), exS * SECOND);
+    }
+
+    static Stream<Arguments> corrections() {
+        return Stream.of(
+                Arguments.of(split(1, 5, 4, 200, 100), split(1, 5, 4, 900, 100)),
+                Arguments.of(split(1, 1, 12, 50, 100), split(1, 1, 15, 50, 100)),
+                Arguments.of(split(1, 1, 12, 50, 100), split(2, 1, 15, 50, 100)),
+                Arguments.of(split(1, 2, 1, 50, 100), split(2, 5, 4, 40, 100)),
+                Arguments.of(dividend(1, "X", "0.2", 50), dividend(1, "X", "2", 50)),
+                Arguments.of(new Expiry("X", price("101")), new Expiry("X", price("102"))),
+                Arguments.of(new Expiry("X", price("101")), dividend(1, "X", "2", 50)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("corrections")
+    void anActionThatIsNotBookedFlagsAllWhoHaveHeldTheStockUntilItIsConfirmed(Input first, Input second) {
+        desk.fill("C", "X", 10, "100", 10);
+        desk.fill("C", "X", -10, "100", 60);
+        assertThat(desk.send(first)).isEqualTo(SAVED);
+
+        assertThat(desk.send(second)).isIn(CONFLICT, REFUSED);
+        restart(desk);
+
+        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
+        assertThat(doubts(desk, "C")).contains(DISPUTED_ACTION);
+        assertThat(doubts(desk, "B")).isEmpty();
+        desk.send(new PriceConfirmation("X", "kim", "the first is right", 100 * SECOND));
+        assertThat(desk.send(second)).isIn(CONFLICT, REFUSED);
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(doubts(desk, "C")).isEmpty();
+    }
+
+    @Test
+    void aSecondSourcesCopyOfAnActionFlagsNobody() {
+        desk.rig.apply(dividend(1, "X", "1", 40), split(1, 2, 1, 50, 100), split(2, 3, 1, 60, 100));
+
+        assertThat(desk.rig
+                        .apply(dividend(2, "X", "1", 40), new Split("other", 1, "X", 2, 1, 50 * SECOND, 100 * SECOND))
+                        .outcomes())
+                .containsOnly(REFUSED);
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDividendAfterASplitLowersTheMarkByItsWholeAmountInEitherOrder(boolean isSplitLate) {
+        sendInTurn(isSplitLate, split(1, 10, 1, 50, 100), dividend(1, "X", "0.25", 60));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("2500");
+        assertThat(desk.equity("A")).isEqualByComparingTo("100000");
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDividendBeforeASplitIsPaidOnTheOldSharesInEitherOrder(boolean isDividendLate) {
+        desk.fill("A", "X", 1, "100", 30);
+        desk.fill("A", "X", 6, "100", 45);
+        desk.fill("C", "X", 30, "70", 60);
+
+        sendInTurn(isDividendLate, dividend(1, "X", "1", 40), split(1, 3, 2, 50, 100));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("334");
+        assertThat(desk.equity("A")).isEqualByComparingTo("99994");
+        assertThat(desk.cash("C")).isEqualByComparingTo("-2100");
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void aSplitThatComesAfterALaterSettlementFlagsThoseWhoWereSettled() {
+        hold(desk, "C", call("CALL", "90", "10"), 10);
+        assertThat(desk.rig
+                        .apply(new Expiry("CALL", price("10")), new Expiry("Y", price("62")))
+                        .outcomes())
+                .containsOnly(SAVED);
+        desk.clock(200);
+
+        desk.send(split(1, 2, 1, 50, 200));
+        desk.send(new Split("actions", 2, "Y", 2, 1, 150 * SECOND, 200 * SECOND));
+
+        assertThat(doubts(desk, "C")).containsExactly(LATE_SPLIT);
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(doubts(desk, "B"))
+                .as("it was settled before the split's time")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50, 200})
+    void aNewStrikeThatComesBeforeItsSplitIsConvertedOnce(long effectiveS) {
+        hold(desk, "C", call("CALL", "90", "10"), 10);
+        desk.tick("CALL", "10", 1);
+        desk.send(Rows.terms("CALL strike=45"));
+        restart(desk);
+
+        desk.send(split(1, 2, 1, effectiveS, 100));
+        desk.clock(200);
+
+        assertThat(terms(desk, "CALL")).isEqualTo("CALL 45 x100");
+        assertThat(doubts(desk, "C")).doesNotContain(LATE_SPLIT);
+    }
+
+    @Test
+    void aSeriesThatWasListedAfterTheTimeOfALateSplitIsDoubted() {
+        hold(desk, "C", call("CALL", "55", "1"), 10);
+
+        desk.send(split(1, 2, 1, 50, 100));
+
+        assertThat(doubts(desk, "C")).contains(LATE_SPLIT);
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void aFractionThatIsPaidAtAnEstimateIsFlaggedUntilTheLastOldPriceComes() {
+        desk.fill("C", "X", 9, "100", 10);
+        desk.tick("X", "130", 60);
+        desk.send(split(1, 4, 5, 50, 100));
+        restart(desk);
+        desk.fill("B", "X", 9, "100", 11);
+
+        assertThat(doubts(desk, "C")).containsExactly(ESTIMATED_FRACTION);
+        assertThat(doubts(desk, "B")).containsExactly(ESTIMATED_FRACTION);
+        assertThat(doubts(desk, "A")).isEmpty();
+
+        desk.tick("X", "100", 49);
+        assertThat(doubts(desk, "C")).isEmpty();
+        assertThat(desk.cash("C")).isEqualByComparingTo("-875");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFillWithNoTimeAtTheOldSharesPriceIsFlagged(boolean isSplitLate) {
+        if (!isSplitLate) {
+            desk.send(split(1, 5, 4, 50, 100));
+        }
+        desk.rig.apply(new UnknownTime("B", 0, 99 * SECOND), new UnknownTime("C", 0, 99 * SECOND));
+        restart(desk);
+        desk.fill("C", "X", 1000, "100", 99);
+        desk.fill("B", "X", 1000, "81", 99);
+        desk.send(split(1, 5, 4, 50, 100));
+
+        assertThat(doubts(desk, "C")).containsExactly(isSplitLate ? LATE_SPLIT : SUSPECT_FILL);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @Test
+    void aLateFillIsJudgedByTheMarkOfItsOwnTimeToo() {
+        desk.tick("X", "250", 90);
+        desk.send(new PriceConfirmation("X", "kim", "a takeover", 100 * SECOND));
+
+        desk.fill("C", "X", 10, "100", 30);
+        desk.fill("B", "X", 10, "100", 95);
+
+        assertThat(doubts(desk, "C")).isEmpty();
+        assertThat(doubts(desk, "B")).containsExactly(SUSPECT_FILL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X", "Y"})
+    void aDividendFromBeforeAMergerIsNotPaidOnTheMergedShares(String payer) {
+        merge();
+
+        assertThat(desk.refusal(dividend(1, payer, "1", 40))).contains("has been in a merger");
+
+        assertThat(desk.cash("A")).isZero();
+        assertThat(doubts(desk, "A")).containsExactly(DISPUTED_ACTION);
+        assertThat(desk.send(dividend(2, "Y", "1", 60))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void nothingFromBeforeAMergerSplitsOrSettlesTheBuyer() {
+        merge();
+
+        assertThat(desk.refusal(new Split("actions", 2, "Y", 2, 1, 40 * SECOND, 100 * SECOND)))
+                .contains("has been merged into Y since");
+        assertThat(desk.refusal(new Expiry("X", price("120")))).contains("this would settle Y");
+        assertThat(desk.quantity("A", "Y")).isEqualTo(800);
+    }
+
+    @Test
+    void anExerciseFromBeforeAMergerDeliversTheTargetsShares() {
+        hold(desk, "C", call("CALL", "90", "10"), 10);
+        desk.tick("CALL", "10", 1);
+        merge();
+
+        desk.send(Delivery.exercise("occ", 1, "C", "", "CALL", Quantity.of(10), 40 * SECOND));
+
+        assertThat(desk.quantity("C", "Y")).isEqualTo(800);
+        assertThat(desk.cash("C")).isEqualByComparingTo("-90000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergerWithNoRatioAtAnotherPriceFlagsTheHoldersThatItMoves(boolean hasBuyerPaid) {
+        if (hasBuyerPaid) {
+            desk.send(dividend(1, "Y", "1", 40));
+        }
+        desk.tick("X", "92", 90);
+
+        assertThat(desk.send(new SymbolChange("X", "Y"))).isEqualTo(SAVED);
+
+        assertThat(doubts(desk, "A")).containsExactly(UNSURE_MERGER);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @Test
+    void aMergerThatComesAfterALaterDividendOfItsBuyerFlagsThoseWhoMissedIt() {
+        desk.send(dividend(1, "Y", "1", 70));
+
+        merge();
+
+        assertThat(doubts(desk, "A")).containsExactly(UNSURE_MERGER);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @Test
+    void aChangeOfSymbolFromVersion3IsARepeatThoughItsOldNameHasBeenReused() {
+        Desk old = new Desk(
+                Version.V3,
+                stock("FB", 100),
+                account("A", 0),
+                new SymbolChange("FB", "META"),
+                stock("NEW", 93),
+                new SymbolChange("NEW", "FB"));
+        old.fill("A", "FB", 7, "93", 1);
+        old.rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(old.send(new SymbolChange("FB", "META"))).isEqualTo(DUPLICATE);
+        assertThat(old.quantity("A", "META")).isZero();
+    }
+
+    @Test
+    void aRefusedActionFlagsUntilItIsBookedAndSoDoesWhoeverTradesMeanwhile() {
+        desk.tick("Y", "125", 2);
+        assertThat(desk.send(dividend(1, "X", "-1", 40))).isEqualTo(REFUSED);
+        desk.fill("C", "X", 10, "100", 10);
+        desk.fill("C", "X", -10, "100", 60);
+        desk.send(dividend(2, "X", "3", 40));
+        restart(desk);
+        assertThat(doubts(desk, "C")).containsExactly(DISPUTED_ACTION);
+
+        assertThat(desk.send(dividend(1, "X", "-1", 40))).isEqualTo(SAVED);
+
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(doubts(desk, "C")).isEmpty();
+    }
+
+    @Test
+    void aLatePriceFromBeforeASplitAndADividendIsConvertedAndLowered() {
+        desk.rig.apply(dividend(1, "X", "2", 40), split(1, 2, 1, 50, 100), dividend(2, "X", "0.5", 60));
+
+        desk.tick("X", "104", 20);
+
+        assertThat(desk.listing("X").mark()).isEqualTo(price("50.5"));
+    }
+
+    @Test
+    void aLatePriceOfAMergedStockStillPaysItsFractions() {
+        desk.fill("C", "X", 1, "100", 10);
+        merge();
+
+        desk.tick("X", "101", 49);
+
+        assertThat(desk.cash("C")).isEqualByComparingTo("1");
+        assertThat(desk.listing("Y").mark()).isEqualTo(price("125"));
+    }
+
+    @Test
+    void aLateTradeInAMergedStockGetsWhatItsBuyerHasDoneSince() {
+        merge();
+        assertThat(desk.rig
+                        .apply(dividend(1, "Y", "1", 60), new Split("actions", 2, "Y", 4, 5, 70 * SECOND, 100 * SECOND))
+                        .outcomes())
+                .as("the buyer's own split is no copy of the merger's ratio")
+                .containsOnly(SAVED);
+
+        desk.fill("C", "X", 1000, "100", 10);
+
+        assertThat(desk.quantity("C", "Y")).isEqualTo(640);
+        assertThat(desk.cash("C")).isEqualByComparingTo("-99200");
+        assertThat(doubts(desk, "C")).isEmpty();
+    }
+
+    @Test
+    void aFillFromBeforeTooManySplitsIsRefusedAndFlagsItsAccount() {
+        for (int i = 1; i <= 33; i++) {
+            desk.send(split(i, 999, 1000, 10 + i, 100));
+        }
+
+        desk.fill("B", "X", 7, "100", 11);
+        assertThat(desk.refusal(new Fill("late", 1, "C", "", "X", 7, price("100"), 10 * SECOND)))
+                .contains("over 32 splits");
+
+        assertThat(doubts(desk, "C")).containsExactly(REJECTED_REPORT);
+    }
+
+    /** Each X becomes 0.8 Y at 50 s. */
+    private void merge() {
+        desk.tick("Y", "125", 2);
+        assertThat(desk.rig
+                        .apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "Y"))
+                        .outcomes())
+                .containsOnly(SAVED);
+        restart(desk);
+    }
+
+    private void sendInTurn(boolean isFirstLate, Input first, Input second) {
+        assertThat(desk.send(isFirstLate ? second : first)).isEqualTo(SAVED);
+        restart(desk);
+        assertThat(desk.send(isFirstLate ? first : second)).isEqualTo(SAVED);
+    }
+}
