@@ -106,7 +106,11 @@ public final class CsvTable {
             unread = new UnreadColumns(header);
         }
         int headerLines = part.start() == 0 ? header.line() : 0;
-        int lastPlace = Collections.max(header.columns().values());
+        // A row may leave out the empty cells at its end.
+        int lastPlace = header.layout().required().stream()
+                .mapToInt(column -> header.columns().getOrDefault(column, 0))
+                .max()
+                .orElse(0);
         LotRows lots = new LotRows(notes::add);
         try (CsvRecords records = new CsvRecords(path, part, header.separator())) {
             try {

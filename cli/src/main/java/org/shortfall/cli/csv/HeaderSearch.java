@@ -107,13 +107,13 @@ record HeaderSearch(Layout kind, Columns told) {
         requireComplete(row.line, places, figure);
         Map<String, Integer> qualifiers = new HashMap<>(places);
         own().forEach(qualifiers::remove);
-        places.keySet().removeAll(qualifiers.keySet());
         Map<String, String> fixed = new HashMap<>(told.fixed());
         fixed.keySet().retainAll(readable());
         HeadingUnits.currencyIn(row.cells, places).ifPresent(currency -> {
             fixed.putIfAbsent(Qualifier.CURRENCY.column(), currency);
             fixed.put(HeadingUnits.CURRENCY, currency);
         });
+        places.keySet().removeAll(qualifiers.keySet());
         Set<String> fixedQualifiers = new HashSet<>(fixed.keySet());
         own().forEach(fixedQualifiers::remove);
         return new Header(

@@ -1,5 +1,8 @@
 package org.shortfall.cli.csv;
 
+import java.util.regex.MatchResult;
+import java.util.Locale;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +17,11 @@ final class HeadingUnits {
 
     private static final List<String> MONEY = List.of("price", "amount", "cash", "plus", "minus");
     private static final Pattern SCALE =
-            Pattern.compile("(?i)000|thousands|millions|\\((?:in )?\\p{Sc}?(?:k|m|mm|mn)\\)");
-    private static final Pattern BETWEEN_WORDS = Pattern.compile("[ _()\\[\\]]+");
+            Pattern.compile("(?i)000|thousands|[mb]illions|(?<=\\P{L})(?:k|m|mm|mn|bn)(?!\\p{L})");
+    private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}$]+|(?<=\\p{Ll})(?=\\p{Lu}{3})");
+
+    /** These are currencies only in capitals. */
+    private static final Set<String> ENGLISH = Set.of("all", "top", "try", "cup", "std");
 
     /** A dollar sign says only that the figures are money. */
     private static final Pattern FOREIGN_SIGN = Pattern.compile("[\\p{Sc}&&[^$]]");
@@ -30,23 +36,39 @@ final class HeadingUnits {
             if (SCALE.matcher(heading).find()) {
                 throw new InvalidInputException("column '" + heading + "' is scaled: give its figures in full");
             }
-            String[] words = BETWEEN_WORDS.split(heading, 0);
-            Matcher sign = FOREIGN_SIGN.matcher(heading);
-            boolean hasSign = sign.find();
-            String unit = hasSign ? sign.group() : words.length > 1 ? words[words.length - 1] : "";
-            CurrencyMark mark = unit.equals("$") ? null : CurrencyMark.in(unit);
-            if (MONEY.contains(column)
-                    && (hasSign || (mark != null && mark.number().isEmpty()))) {
-                if (mark == null
-                        || mark.codes().size() > 1
-                        || currency.filter(other -> !mark.codes().contains(other))
-                                .isPresent()) {
-                    throw new InvalidInputException("column '" + heading
-                            + "' leaves the currency unclear: take it out of the heading, and give each row its own");
+            if (MONEY.contains(column)) {
+                for (String unit : unitsIn(heading)) {
+                    CurrencyMark mark = CurrencyMark.in(unit);
+                    if (mark == null
+                            || mark.codes().size() > 1
+                            || currency.filter(other -> !mark.codes().contains(other))
+                                    .isPresent()) {
+                        throw new InvalidInputException("column '" + heading
+                                + "' leaves the currency unclear: take it out of the heading, and give each row its own");
+                    }
+                    currency = Optional.of(mark.codes().getFirst());
                 }
-                currency = Optional.of(mark.codes().getFirst());
             }
         }
         return currency;
+    }
+
+    /** Its words that are currencies, or else its signs. */
+    private static List<String> unitsIn(String heading) {
+        List<String> codes = BETWEEN_WORDS
+                .splitAsStream(heading)
+                .map(word -> isCode(word) || ENGLISH.contains(word.toLowerCase(Locale.ROOT))
+                        ? word
+                        : word.toUpperCase(Locale.ROOT))
+                .filter(HeadingUnits::isCode)
+                .toList();
+        return codes.isEmpty()
+                ? FOREIGN_SIGN.matcher(heading).results().map(MatchResult::group).toList()
+                : codes;
+    }
+
+    private static boolean isCode(String word) {
+        CurrencyMark mark = word.equals("$") ? null : CurrencyMark.in(word);
+        return mark != null && mark.number().isEmpty();
     }
 }

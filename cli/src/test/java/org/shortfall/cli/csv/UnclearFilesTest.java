@@ -156,6 +156,9 @@ class UnclearFilesTest {
             POSITIONS | Positions,Kestrel,20270105~Account,U1~account,instrument,quantity~B,ELM,3          | 3 ELM
             POSITIONS | account,instrument,quantity~A,ELM,1000~A,ELM,1000                                  | add up lots
             POSITIONS | account,instrument,quantity,broker~A,ELM,1,"~B,ELM,2,"~C,ELM,3,N                   | a quotation mark in it
+            POSITIONS | account,instrument,quantity,broker,book~A,ELM,1,"~B,ELM,2,"                        | a quotation mark in it
+            CASH      | source,sequence,account,Debit (£),Credit (£)~b,1,A,,40                             | 40 GBP
+            CASH      | source,sequence,account,Debit (£),Credit (€)~b,1,A,,40                             | leaves the currency unclear
             POSITIONS | broker,account,instrument,quantity~",A,ELM,1~",B,ELM,2                             | a quotation mark in it
             POSITIONS | account,instrument,quantity,broker~A,ELM,1,"North,~gate"                           | 1 ELM
             POSITIONS | account,instrument,quantity~1.23457E+11,ELM,1                                      | rounded by a spreadsheet
@@ -172,6 +175,34 @@ class UnclearFilesTest {
             """)
     void noRowIsDroppedAndNoSignOrUnitGuessed(RowKind kind, String text, String expected) {
         assertThat(read(kind, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            amount_jpy      | JPY
+            Amount (jpy)    | JPY
+            Amount-JPY      | JPY
+            Amount/JPY      | JPY
+            AmountJPY       | JPY
+            JPY Amount      | JPY
+            Amount (JPY)*   | JPY
+            Amount (C$)     | CAD
+            Price (GBp)     | GBp
+            Net Amount ($)  | none
+            Top Price       | none
+            Amount (JPY m)  | is scaled
+            Amount bn       | is scaled
+            Amount ($k)     | is scaled
+            Amount EUR/USD  | unclear
+            """)
+    void aHeadingsUnitCountsHoweverItIsWritten(String heading, String expected) {
+        String read;
+        try {
+            read = HeadingUnits.currencyIn(List.of(heading), Map.of("minus", 0)).orElse("none");
+        } catch (InvalidInputException e) {
+            read = e.getMessage().replace(heading, "");
+        }
+        assertThat(read).contains(expected);
     }
 
     @ParameterizedTest
