@@ -46,13 +46,15 @@ public final class Reconciler {
     private final ShortfallClient client;
 
     private final long mostBreaks;
+    private final Caller caller;
 
     public Reconciler(ShortfallClient client) {
-        this(client, Long.MAX_VALUE);
+        this(client, Long.MAX_VALUE, Caller.now());
     }
 
-    /** For a process that has other work. A statement with more breaks than this fails as overloaded, and changes nothing. */
-    public Reconciler(ShortfallClient client, long mostBreaks) {
+    /** For a process that has other work. A statement with more breaks than this fails as overloaded, and changes nothing. It books nothing more once the caller has gone. */
+    public Reconciler(ShortfallClient client, long mostBreaks, Caller caller) {
+        this.caller = caller;
         this.client = client;
         this.mostBreaks = mostBreaks;
     }
@@ -77,6 +79,7 @@ public final class Reconciler {
         long cutOffNs = Times.toNs(cutOff);
         // This first look only finds what is wrong with the statement. Its breaks could still change by a late fill.
         compare(statement, statement.accounts(), cutOffNs, true);
+        requireCallerWaits();
         cutOff(statement.accounts().stream()
                 .map(account -> new CutOff(account, cutOffNs, statement.hasCashOf(account)))
                 .toList());
@@ -100,12 +103,20 @@ public final class Reconciler {
                         "account " + left.iterator().next() + " is being changed by another statement or load");
             }
             List<Compared> compared = compare(statement, left, cutOffNs, true);
+            requireCallerWaits();
             compared.forEach(account -> booked.putIfAbsent(account.account, account.comparison.breaks()));
             left = book(compared.stream()
                     .flatMap(account -> adjustments(account, cutOffNs, operator, reason).stream())
                     .toList());
         }
         return seen(booked.values().stream().flatMap(List::stream));
+    }
+
+    /** A caller that has given up may book a corrected statement. If it still waits after a comparison, that comes later, and voids it. */
+    private void requireCallerWaits() {
+        if (!await(caller.isWaiting().toCompletableFuture())) {
+            throw ShortfallException.unavailable("the caller has gone");
+        }
     }
 
     /** Sets accounts' cut-offs. An opening's is {@link CutOff#ofOpening}. */

@@ -79,13 +79,13 @@ record StatementEndpoints(
     private CompletableFuture<HttpReply> compare(HttpCall call) {
         Sent sent = read(call);
         return reads.costly(() -> CompletableFuture.supplyAsync(
-                () -> reply(call, sent, new Reconciler(ownSite, MOST_BREAKS).compare(sent.statement, sent.cutOff)),
+                () -> reply(call, sent, new Reconciler(ownSite, MOST_BREAKS, call.caller).compare(sent.statement, sent.cutOff)),
                 Gateway.WORKERS));
     }
 
     private CompletableFuture<HttpReply> apply(HttpCall call) {
         Sent sent = read(call);
-        String operator = sent.fields.name("operator");
+        String operator = call.holder().sign(sent.fields.name("operator"));
         String reason = sent.fields.name("reason");
         if (!sent.fields.has("as_of")) {
             throw new InvalidInputException(
@@ -98,7 +98,7 @@ record StatementEndpoints(
                 () -> reply(
                         call,
                         sent,
-                        new Reconciler(anySite, MOST_BREAKS).apply(sent.statement, sent.cutOff, operator, reason)),
+                        new Reconciler(anySite, MOST_BREAKS, call.caller).apply(sent.statement, sent.cutOff, operator, reason)),
                 Gateway.WORKERS));
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import org.shortfall.client.Caller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,9 +67,9 @@ class LongRepliesTest {
             List.of("A", "B").forEach(account -> statement.addCash(account, "USD", BigDecimal.TEN));
             Instant now = Instant.now();
 
-            assertThatThrownBy(() -> new Reconciler(client, 1).apply(statement, now, "kim", "a test"))
+            assertThatThrownBy(() -> new Reconciler(client, 1, Caller.now()).apply(statement, now, "kim", "a test"))
                     .hasMessageContaining("over 1 breaks");
-            assertThat(new Reconciler(client, 2).compare(statement, now).value())
+            assertThat(new Reconciler(client, 2, Caller.now()).compare(statement, now).value())
                     .hasSize(2);
         }
     }

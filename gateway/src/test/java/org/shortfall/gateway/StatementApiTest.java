@@ -1,5 +1,12 @@
 package org.shortfall.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.util.concurrent.CompletionStage;
+import org.shortfall.client.Caller;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -95,6 +102,50 @@ class StatementApiTest {
                 .contains("{\"account\":\"A\",\"amount\":\"1400\",\"currency\":\"USD\"}");
         cluster.post("a1", "/v1/reconcile/apply", statement.replace("'X'", "'Z'"))
                 .isError(400, "not a defined");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void aStatementWhoseCallerHasGoneBooksNothing(int looksWhileItWaits) throws Exception {
+        String account = "GONE" + looksWhileItWaits;
+        post("accounts", "[{'account':'%s','cash':'1000'}]".formatted(account));
+        AtomicInteger looks = new AtomicInteger();
+        Caller leaving = new Caller() {
+            @Override
+            public long sinceNs() {
+                return System.nanoTime();
+            }
+
+            @Override
+            public CompletionStage<Boolean> isWaiting() {
+                return CompletableFuture.completedFuture(looks.getAndIncrement() < looksWhileItWaits);
+            }
+        };
+        Statement statement = Statement.withoutBooks();
+        statement.positionsOnly();
+        statement.add(new OpeningPosition(account, "", "X", 20));
+        try (ShortfallClient client =
+                ShortfallClient.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()))) {
+            assertThatThrownBy(() -> new Reconciler(client, 10, leaving).apply(statement, Instant.now(), "ann", "late"))
+                    .hasMessageContaining("the caller has gone");
+        }
+        assertThat(get("accounts/" + account).get("equity").asText()).isEqualTo("1000.00");
+    }
+
+    @Test
+    void aStatementIsJournaledUnderItsTokensName() throws Exception {
+        post("accounts", "[{'account':'SIGNED'}]");
+        String secret = post("tokens", "{'name':'clerk','roles':['admin']}").get("secret").asText();
+        String statement = """
+            {"positions":[{"account":"SIGNED","instrument":"X","quantity":5}],"positions_only":true,"as_of":"%s","operator":"zoe","reason":"r"}""";
+        cluster.send(cluster.request("a1", "/v1/reconcile/apply", secret)
+                        .POST(BodyPublishers.ofString(statement.formatted(Instant.now()))))
+                .ok();
+        Path journal = cluster.folder
+                .path()
+                .resolve("data/a" + cluster.folder.config().shardOf("SIGNED") + "/journal-000000000001");
+        HttpCluster.await(() -> Files.readString(journal, ISO_8859_1).contains("zoe"));
+        assertThat(Files.readString(journal, ISO_8859_1).contains("zoe (token clerk)")).isTrue();
     }
 
     @Test

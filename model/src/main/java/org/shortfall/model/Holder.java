@@ -108,9 +108,9 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
     }
 
     /** A blank name stays so, to be refused. One that is too long gives way to the token's. */
-    private String sign(String operator) {
+    public String sign(String operator) {
         String signed = operator + " (token " + name + ")";
-        return operator.isBlank()
+        return operator.isBlank() || name.isEmpty()
                 ? operator
                 : Reason.storable(signed.substring(Math.max(0, signed.length() - Limits.MAX_NAME_LENGTH)));
     }
