@@ -79,7 +79,10 @@ record StatementEndpoints(
     private CompletableFuture<HttpReply> compare(HttpCall call) {
         Sent sent = read(call);
         return reads.costly(() -> CompletableFuture.supplyAsync(
-                () -> reply(call, sent, new Reconciler(ownSite, MOST_BREAKS, call.caller).compare(sent.statement, sent.cutOff)),
+                () -> reply(
+                        call,
+                        sent,
+                        new Reconciler(ownSite, MOST_BREAKS, call.caller).compare(sent.statement, sent.cutOff)),
                 Gateway.WORKERS));
     }
 
@@ -98,7 +101,8 @@ record StatementEndpoints(
                 () -> reply(
                         call,
                         sent,
-                        new Reconciler(anySite, MOST_BREAKS, call.caller).apply(sent.statement, sent.cutOff, operator, reason)),
+                        new Reconciler(anySite, MOST_BREAKS, call.caller)
+                                .apply(sent.statement, sent.cutOff, operator, reason)),
                 Gateway.WORKERS));
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import org.shortfall.client.Caller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.Caller;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
@@ -69,7 +69,9 @@ class LongRepliesTest {
 
             assertThatThrownBy(() -> new Reconciler(client, 1, Caller.now()).apply(statement, now, "kim", "a test"))
                     .hasMessageContaining("over 1 breaks");
-            assertThat(new Reconciler(client, 2, Caller.now()).compare(statement, now).value())
+            assertThat(new Reconciler(client, 2, Caller.now())
+                            .compare(statement, now)
+                            .value())
                     .hasSize(2);
         }
     }

@@ -1,22 +1,23 @@
 package org.shortfall.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
-import java.util.concurrent.CompletionStage;
-import org.shortfall.client.Caller;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.client.Caller;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
@@ -135,17 +137,27 @@ class StatementApiTest {
     @Test
     void aStatementIsJournaledUnderItsTokensName() throws Exception {
         post("accounts", "[{'account':'SIGNED'}]");
-        String secret = post("tokens", "{'name':'clerk','roles':['admin']}").get("secret").asText();
+        String secret = post("tokens", "{'name':'clerk','roles':['admin']}")
+                .get("secret")
+                .asText();
         String statement = """
-            {"positions":[{"account":"SIGNED","instrument":"X","quantity":5}],"positions_only":true,"as_of":"%s","operator":"zoe","reason":"r"}""";
-        cluster.send(cluster.request("a1", "/v1/reconcile/apply", secret)
-                        .POST(BodyPublishers.ofString(statement.formatted(Instant.now()))))
+            {"positions":[{"account":"SIGNED","instrument":"X","quantity":5}],"positions_only":true,"as_of":"%s","operator":"zoe","reason":"r"}""".formatted(Instant.now());
+        cluster.send(cluster.request("a1", "/v1/reconcile/apply", secret).POST(BodyPublishers.ofString(statement)))
                 .ok();
-        Path journal = cluster.folder
-                .path()
-                .resolve("data/a" + cluster.folder.config().shardOf("SIGNED") + "/journal-000000000001");
-        HttpCluster.await(() -> Files.readString(journal, ISO_8859_1).contains("zoe"));
-        assertThat(Files.readString(journal, ISO_8859_1).contains("zoe (token clerk)")).isTrue();
+        Path data =
+                cluster.folder.path().resolve("data/a" + cluster.folder.config().shardOf("SIGNED"));
+        HttpCluster.await(() -> journalIn(data).contains("zoe"));
+        assertThat(journalIn(data).contains("zoe (token clerk)")).isTrue();
+    }
+
+    private static String journalIn(Path data) throws IOException {
+        StringBuilder text = new StringBuilder();
+        try (DirectoryStream<Path> segments = Files.newDirectoryStream(data, "journal-*")) {
+            for (Path segment : segments) {
+                text.append(Files.readString(segment, ISO_8859_1));
+            }
+        }
+        return text.toString();
     }
 
     @Test

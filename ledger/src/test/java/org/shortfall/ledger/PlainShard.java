@@ -189,6 +189,9 @@ public final class PlainShard {
     private Outcome identified(Input input, String source, long sequence, Object content) {
         List<Object> identity = List.of(source, sequence);
         if (seen.contains(new CloseSource(source))) {
+            if (content.equals(contents.get(identity))) {
+                return REFUSED;
+            }
             StoredReason lacked = Repeats.reason(Reason.Cause.REJECTED_REPORT, new NumberedId(source, sequence), input);
             conflicts
                     .computeIfAbsent(((Input.ForAccount) input).account(), _ -> new TreeSet<>())

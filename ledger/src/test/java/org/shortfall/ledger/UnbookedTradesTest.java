@@ -8,13 +8,17 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Account;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OrderFill;
@@ -40,6 +44,19 @@ class UnbookedTradesTest {
         assertThat(isFlagged()).isFalse();
         desk.send(new Fill(
                 "oms", 2, "A", "", "ACME", 5, 10 * ONE, Duration.ofSeconds(150).toNanos()));
+        assertThat(isFlagged()).isTrue();
+    }
+
+    @Test
+    void aLateCopyOfWhatAClosedSourceSavedFlagsNobody() {
+        Fill fill = new Fill("oms", 1, "A", "", "ACME", 5, 10 * ONE, 5);
+        List<Input> saved =
+                List.of(fill, new CashMovement("oms", 2, "A", BigDecimal.ONE, "USD"), new FillBust("oms", 3, fill));
+        saved.forEach(input -> assertThat(desk.send(input)).isEqualTo(Outcome.SAVED));
+        desk.send(new CloseSource("oms"));
+        saved.forEach(input -> assertThat(desk.refusal(input)).contains("closed"));
+        assertThat(isFlagged()).isFalse();
+        desk.send(new Fill("oms", 1, "A", "", "ACME", 6, 10 * ONE, 5));
         assertThat(isFlagged()).isTrue();
     }
 

@@ -1,12 +1,11 @@
 package org.shortfall.cli.csv;
 
-import java.util.regex.MatchResult;
-import java.util.Locale;
-import java.util.Set;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.shortfall.model.InvalidInputException;
 
@@ -43,8 +42,9 @@ final class HeadingUnits {
                             || mark.codes().size() > 1
                             || currency.filter(other -> !mark.codes().contains(other))
                                     .isPresent()) {
-                        throw new InvalidInputException("column '" + heading
-                                + "' leaves the currency unclear: take it out of the heading, and give each row its own");
+                        throw new InvalidInputException(
+                                "column '" + heading
+                                        + "' leaves the currency unclear: take it out of the heading, and give each row its own");
                     }
                     currency = Optional.of(mark.codes().getFirst());
                 }
@@ -63,7 +63,11 @@ final class HeadingUnits {
                 .filter(HeadingUnits::isCode)
                 .toList();
         return codes.isEmpty()
-                ? FOREIGN_SIGN.matcher(heading).results().map(MatchResult::group).toList()
+                ? FOREIGN_SIGN
+                        .matcher(heading)
+                        .results()
+                        .map(MatchResult::group)
+                        .toList()
                 : codes;
     }
 

@@ -70,6 +70,12 @@ public final class Identities {
         return statedNs != Original.NO_TIME && StatedTimes.differ(timeNs(source, sequence), statedNs);
     }
 
+    /** Whether this was among the latest inputs that the shard saved. It still knows those once their source is closed. */
+    public boolean hasJustSaved(int source, long sequence, int fingerprint, long statedNs) {
+        Original found = originals.find(source, sequence);
+        return found != null && isRepeatOf(found, fingerprint, statedNs);
+    }
+
     /** Whether the number is taken, by this shard or another. */
     public boolean isTaken(int source, long sequence) {
         return sequences.contains(source, sequence);

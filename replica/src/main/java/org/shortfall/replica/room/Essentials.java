@@ -32,6 +32,7 @@ import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.NameIds;
 
@@ -47,6 +48,8 @@ final class Essentials {
             case Postings _, Translated _ -> false;
             case Records records -> include(records.inputs(), known);
             case Carried carried -> include(carried.inputs(), known);
+            // Their sender keeps them, and this shard saves no number meanwhile.
+            case SharedNumbers shared -> shared.numbers().length == 0;
             default -> true;
         };
     }

@@ -39,6 +39,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.storage.identities.IdentityStore;
@@ -137,6 +138,17 @@ class ShardRoomTest {
         members.get(2).liveBytes = 2800 * MIB;
         review(members);
         assertThat(members.getFirst().room.shortage()).isEmpty();
+    }
+
+    @Test
+    void aFullShardTakesNoMoreOfAnothersNumbers() {
+        Body numbers = new SharedNumbers(2, 2, 0, 0, List.of("venue"), new long[1], new long[] {1L << 40});
+        review(members);
+        assertThat(refusal(members.getFirst(), numbers)).isNull();
+        members.forEach(member -> member.liveBytes = 3100 * MIB);
+        review(members);
+        assertThat(refusal(members.getFirst(), numbers)).isNotNull();
+        assertThat(refusal(members.getFirst(), SharedNumbers.none(2, 2))).isNull();
     }
 
     @Test

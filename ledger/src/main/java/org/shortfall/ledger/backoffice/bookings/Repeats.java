@@ -45,7 +45,7 @@ public final class Repeats {
                 state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
             case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
             case UNKNOWN -> unchecked(id, input);
-            case CLOSED -> refuse(id, input, Verdict.closed(id.source()));
+            case CLOSED -> ofClosedSource(id, fingerprint, input);
         };
     }
 
@@ -53,6 +53,16 @@ public final class Repeats {
     Verdict conflict(ReportId id, Input.ForAccount input) {
         state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
         return Verdict.CONFLICT;
+    }
+
+    /** A copy of a saved input can arrive after its sender has closed the source, and then nothing is missing. */
+    Verdict ofClosedSource(ReportId id, int fingerprint, Input.ForAccount input) {
+        Verdict refusal = Verdict.closed(id.source());
+        return id instanceof NumberedId number
+                        && identities.hasJustSaved(
+                                state.names.sources().id(id.source()), number.sequence(), fingerprint, statedNs(input))
+                ? refusal
+                : refuse(id, input, refusal);
     }
 
     /** The input is sound, and the shard has no place for it. So its account lacks it, unless a statement has had it since. */
@@ -137,11 +147,15 @@ public final class Repeats {
                 input,
                 identities.lookup(source, id.sequence()),
                 fingerprint,
-                switch (input) {
-                    case Fill fill -> state.times.statedNs(accountOf(fill), fill.timeNs());
-                    case CashMovement cash -> state.times.statedNs(accountOf(cash), cash.timeNs());
-                    default -> Original.NO_TIME;
-                },
+                statedNs(input),
                 identities.ifNotIndexed(source, id.sequence()));
+    }
+
+    private long statedNs(Input input) {
+        return switch (input) {
+            case Fill fill -> state.times.statedNs(accountOf(fill), fill.timeNs());
+            case CashMovement cash -> state.times.statedNs(accountOf(cash), cash.timeNs());
+            default -> Original.NO_TIME;
+        };
     }
 }

@@ -174,7 +174,7 @@ public final class Reports {
             return Verdict.DUPLICATE;
         }
         if (seen == Outcome.REFUSED && !(kept.get(id) instanceof Kept.Link)) {
-            return repeats.refuse(id, amendment, Verdict.closed(id.source()));
+            return repeats.ofClosedSource(id, content, amendment);
         }
         if (seen != Outcome.SAVED) {
             return seen == Outcome.CONFLICT
