@@ -14,7 +14,9 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.Break;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.Statement;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Margin;
@@ -65,6 +67,9 @@ final class Run {
                 .filter(call -> refused.containsKey(call) && (call.isPrice() || week.has(Week.Trait.REFUSALS_RESENT)))
                 .toList()
                 .forEach(this::send);
+        if (week.has(Week.Trait.STATED_INPUTS_DISMISSED)) {
+            cluster.shards.forEach(this::dismissWhatWasStated);
+        }
         advance(When.END + When.HOUR, true);
         for (String account : author.model.accounts.keySet()) {
             endings.put(
@@ -87,6 +92,16 @@ final class Run {
                 .map(refused::get)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private void dismissWhatWasStated(Shard shard) {
+        for (Suspended held : shard.<List<Suspended>>await(done -> shard.ledger.suspense(1000, done))) {
+            if (held.waitsFor().contains("If that has it, dismiss it") && held.input() instanceof Input.ForAccount own) {
+                cluster.submit(new Dismissal(own.account(), held.position(), "kim", "the statement has it"))
+                        .requireNotRefused();
+                note("dismiss " + held.reason().input());
+            }
+        }
     }
 
     private void advance(int time, boolean cutEpoch) {

@@ -20,7 +20,9 @@ record Week(
         /** Shards cut only the epochs that their ledgers ask for. */
         QUIET_SHARDS,
         /** At the end, whatever was refused is sent once more. */
-        REFUSALS_RESENT
+        REFUSALS_RESENT,
+        /** At the end, an operator dismisses what a cut-off holds back, as the flag says to if the statement has it. */
+        STATED_INPUTS_DISMISSED
     }
 
     /**
