@@ -96,7 +96,8 @@ final class Run {
 
     private void dismissWhatWasStated(Shard shard) {
         for (Suspended held : shard.<List<Suspended>>await(done -> shard.ledger.suspense(1000, done))) {
-            if (held.waitsFor().contains("If that has it, dismiss it") && held.input() instanceof Input.ForAccount own) {
+            if (held.waitsFor().contains("If that has it, dismiss it")
+                    && held.input() instanceof Input.ForAccount own) {
                 cluster.submit(new Dismissal(own.account(), held.position(), "kim", "the statement has it"))
                         .requireNotRefused();
                 note("dismiss " + held.reason().input());
