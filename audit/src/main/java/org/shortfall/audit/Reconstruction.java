@@ -284,6 +284,8 @@ final class Reconstruction implements Effects {
                                 CORPORATE_ACTION,
                                 id));
             case BookEffect.LackedDividend lacked -> apply(change, DIVIDEND, lacked.instrument());
+            case BookEffect.DividendsBeforeSplit due ->
+                apply(change, DIVIDEND, due.payment().instrument());
             case BookEffect.CorrectedPayouts corrected ->
                 apply(change, CORPORATE_ACTION, corrected.owed().instrument());
             case BookEffect.Reopened reopened ->

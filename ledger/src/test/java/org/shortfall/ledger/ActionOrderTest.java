@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
@@ -45,6 +46,8 @@ import org.shortfall.protocol.Activation;
 
 /** Actions that come late, early or corrected. At 100 s, A holds 1,000 X at 100, B holds 1,000 Y at 100, and C nothing. */
 class ActionOrderTest {
+    private static final long DAY_S = 86_400;
+
     private final Desk desk = new Desk(
             stock("X", 100),
             stock("Y", 100),
@@ -357,6 +360,71 @@ class ActionOrderTest {
                 .contains("over 32 splits");
 
         assertThat(doubts(desk, "C")).containsExactly(REJECTED_REPORT);
+    }
+
+    @Test
+    void anOptionThatASplitPassedOverIsDoubtedIfItsExpiryWasWrong() {
+        desk.send(Rows.terms("PUT kind=put price=5 underlying=X strike=105 expiry=1970-01-02"));
+        desk.fill("C", "PUT", 2, "5", 10);
+        desk.clock(4 * DAY_S);
+        desk.send(split(1, 2, 1, 3 * DAY_S, 4 * DAY_S));
+
+        desk.send(Rows.terms("PUT expiry=1970-02-02"));
+
+        assertThat(doubts(desk, "C")).contains(LATE_SPLIT);
+    }
+
+    @Test
+    void anOptionThatWasSettledBeforeAMergerDeliversTheTargetsShares() {
+        hold(desk, "C", call("CALL", "90", "10"), 10);
+        desk.send(new Expiry("CALL", price("10")));
+        merge();
+
+        desk.send(Delivery.exercise("occ", 1, "C", "", "CALL", Quantity.of(10), 40 * SECOND));
+
+        assertThat(desk.quantity("C", "Y")).isEqualTo(800);
+    }
+
+    @Test
+    void aLateTradeInATargetsOptionHasNotMissedTheBuyersSplit() {
+        desk.send(call("CALL", "90", "10"));
+        desk.tick("CALL", "10", 1);
+        desk.send(new Split("actions", 2, "Y", 2, 1, 30 * SECOND, 100 * SECOND));
+        desk.tick("Y", "125", 31);
+        merge();
+        desk.send(new PriceConfirmation("CALL", "kim", "its terms stand", 100 * SECOND));
+
+        desk.fill("C", "CALL", 1, "10", 10);
+
+        assertThat(doubts(desk, "C")).doesNotContain(LATE_SPLIT);
+    }
+
+    @Test
+    void aLatePriceDoesNotPayAFractionAgainThatAStatementHasCovered() {
+        desk.fill("B", "X", 1, "100", 10);
+        desk.fill("C", "X", 1, "100", 10);
+        desk.send(split(1, 3, 2, 50, 100));
+        desk.tick("X", "67", 55);
+        desk.send(new CutOff("C", 60 * SECOND, true, false));
+        var stated = desk.cash("C");
+
+        desk.tick("X", "103", 49);
+
+        assertThat(desk.cash("C")).isEqualTo(stated);
+        assertThat(desk.cash("B")).isGreaterThan(stated);
+    }
+
+    @Test
+    void aLateOpeningIsFlaggedForItsEstimatedFractionAndAnOldPriceDoesNotEndThat() {
+        desk.clock(9 * DAY_S);
+        desk.send(new CutOff("C", 10 * SECOND, true, true));
+        desk.tick("X", "130", 8 * DAY_S);
+        desk.send(split(1, 4, 5, 7 * DAY_S, 9 * DAY_S));
+
+        desk.send(new OpeningPosition("C", "", "X", 9));
+        desk.tick("X", "100", 20);
+
+        assertThat(doubts(desk, "C")).contains(ESTIMATED_FRACTION);
     }
 
     /** Each X becomes 0.8 Y at 50 s. */

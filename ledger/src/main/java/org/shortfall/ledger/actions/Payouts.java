@@ -6,7 +6,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.shortfall.ledger.effects.Closed;
 import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.accounts.PastLot;
 import org.shortfall.margin.engine.Book;
@@ -38,11 +40,15 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
         }
     }
 
-    /** Gives each account the difference from what it was paid. */
-    public void replace(Book book, List<Payout> paid) {
+    /** Gives each account the difference from what it was paid. A statement since a split has put its price right already. */
+    public void replace(Book book, List<Payout> paid, IntFunction<Closed> cutOffs) {
         book.history().forEachPastLot(instrument, (lot, account) -> {
-            BigDecimal owed = bySplit.get(lot.split()).on(lot.quantity());
-            pay(book, account, owed.subtract(paid.get(lot.split()).on(lot.quantity())));
+            Payout owed = bySplit.get(lot.split());
+            Payout old = paid.get(lot.split());
+            if (owed.price() == old.price()
+                    || !cutOffs.apply(account).coversCash(owed.conversion().effectiveNs())) {
+                pay(book, account, owed.on(lot.quantity()).subtract(old.on(lot.quantity())));
+            }
         });
     }
 

@@ -91,6 +91,8 @@ public enum Wording {
             "its terms were loaded after the split's time, and may be converted twice: check them, then confirm it"),
     DECIDED_BEFORE_ACTION(
             "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
+    EXPIRED_AT_SPLIT(
+            "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),

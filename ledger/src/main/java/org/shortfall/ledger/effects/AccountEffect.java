@@ -85,14 +85,7 @@ public sealed interface AccountEffect extends Effect {
 
     /** A trade in the shares of an earlier era, with what the splits and dividends since then owe it. */
     record TradeBeforeSplit(
-            int book,
-            int era,
-            long millionths,
-            long price,
-            long timeNs,
-            Payouts payouts,
-            PaidDividends paid,
-            BitSet estimated)
+            int book, int era, long millionths, long price, long timeNs, Payouts payouts, PaidDividends paid)
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
@@ -100,11 +93,16 @@ public sealed interface AccountEffect extends Effect {
             if (owed.signum() != 0) {
                 target.addCash(account, payouts.currency(), owed);
             }
-            if (!estimated.isEmpty()) {
-                target.history().pastLots(account).stream()
-                        .filter(lot -> lot.instrument() == payouts.instrument())
-                        .forEach(lot -> payouts.tieIfPaid(target, account, lot, estimated));
-            }
+        }
+    }
+
+    /** Flags the account if one of these splits has paid it for a fraction. */
+    record EstimatedFraction(Payouts payouts, BitSet splits) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.history().pastLots(account).stream()
+                    .filter(lot -> lot.instrument() == payouts.instrument())
+                    .forEach(lot -> payouts.tieIfPaid(target, account, lot, splits));
         }
     }
 

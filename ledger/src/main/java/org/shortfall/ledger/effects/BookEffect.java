@@ -117,10 +117,10 @@ public sealed interface BookEffect extends Effect {
     }
 
     /** Gives each account the difference between what earlier splits owe it and what they paid. */
-    record CorrectedPayouts(Payouts owed, List<Payout> paid) implements BookEffect {
+    record CorrectedPayouts(Payouts owed, List<Payout> paid, ClosedPasts pasts) implements BookEffect {
         @Override
         public void applyTo(Book book) {
-            owed.replace(book, paid);
+            owed.replace(book, paid, pasts::of);
         }
     }
 

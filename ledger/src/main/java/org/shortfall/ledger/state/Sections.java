@@ -47,6 +47,7 @@ import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.Statements;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Versions;
+import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.RecentRequests;
@@ -137,7 +138,10 @@ public final class Sections {
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);
         suspense = new Suspense(names, accounts, doubts);
-        adjustments = new Adjustments(instruments, effects);
+        adjustments = new Adjustments(
+                instruments,
+                effects,
+                timeNs -> versions.has(RuleChange.ACTIONS_IN_ANY_ORDER) ? cutOffs.reaching(timeNs) : ClosedPasts.NONE);
         calendar = new SplitCalendar(names.instruments(), effects, instruments::setTime);
         progress.dateByEpochs(calendar::nowNs);
         splitAgreement = new SplitAgreement(calendar, versions);

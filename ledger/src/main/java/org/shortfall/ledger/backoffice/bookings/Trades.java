@@ -127,8 +127,15 @@ public final class Trades {
         }
     }
 
+    /** Follows an opening position that has been booked through the actions since its cut-off. */
+    public void opened(int account, int book, int instrument, long timeNs) {
+        state.doubts.traded(account, instrument);
+        state.fractions.carriedThrough(account, instrument);
+        followMerger(account, book, instrument, timeNs);
+    }
+
     /** Moves what was booked in a stock to the one that it has since been merged into, if there is one. */
-    public void followMerger(int account, int book, int instrument, long timeNs) {
+    private void followMerger(int account, int book, int instrument, long timeNs) {
         int buyer = names.survivor(instrument);
         if (buyer == instrument) {
             return;
@@ -195,9 +202,8 @@ public final class Trades {
                     price,
                     history.conversions().get(era).before().exactMultiplier());
             effects.toAccount(
-                    account,
-                    new AccountEffect.TradeBeforeSplit(
-                            book, era, millionths, price, timeNs, payouts, paid, state.fractions.inDoubt(instrument)));
+                    account, new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid));
+            state.fractions.carriedThrough(account, instrument);
         }
         AccountEffect accrual = dividends.accrualOf(instrument, millionths, timeNs);
         if (accrual != null) {

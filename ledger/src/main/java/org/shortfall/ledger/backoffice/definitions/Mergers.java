@@ -26,6 +26,9 @@ record Mergers(Sections state) {
         Conversion ratio = ratioOf(target, arrivedNs);
         long mergedNs = statedNs == 0 && ratio != null ? ratio.effectiveNs() : arrivedNs;
         state.arrivals.merged(survivor, mergedNs);
+        if (survivor == buyer) {
+            state.arrivals.boughtWithItsOptions(target);
+        }
         long one = state.adjustments.marketMark(target);
         long other = state.adjustments.marketMark(buyer);
         Conversion buyersSplit = state.adjustments.of(buyer).latestConversion();
@@ -46,6 +49,10 @@ record Mergers(Sections state) {
         if (state.doubts.onInstruments.of(loser).stream()
                 .anyMatch(reason -> reason.cause().canTie())) {
             doubt(loser, survivor, Wording.MERGED_IN_DOUBT);
+            state.instruments
+                    .optionsOn(loser)
+                    .forEach(option ->
+                            state.doubts.tieAllWhoHaveHeld(option, new Tie(survivor, Reason.Cause.UNSURE_MERGER)));
         }
     }
 

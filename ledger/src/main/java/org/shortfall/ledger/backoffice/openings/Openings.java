@@ -85,7 +85,7 @@ public final class Openings {
                     account,
                     new Judgement.AddIfFirst(
                             late(state.progress.position(), account, book, spelling, instrument, millionths, price)));
-            trades.followMerger(account, book, instrument, namesNs(account));
+            trades.opened(account, book, instrument, namesNs(account));
         } else {
             effects.opening(account, book, instrument, millionths);
         }
@@ -120,7 +120,7 @@ public final class Openings {
                     account,
                     new AccountEffect.PlacedOpening(
                             late(position, account, book, spelling, instrument, millionths, opening.price())));
-            trades.followMerger(account, book, instrument, namesNs(account));
+            trades.opened(account, book, instrument, namesNs(account));
         }
     }
 

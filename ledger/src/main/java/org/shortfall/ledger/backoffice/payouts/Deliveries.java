@@ -252,13 +252,8 @@ public final class Deliveries {
             throw new IllegalStateException(
                     "a delivery leaves " + remainder + ", which is more than rounding its price can");
         }
-        // The stock may have been merged into another since. Its own history then converts the shares.
-        int then = names.instruments().idAt(Objects.requireNonNull(terms.underlying()), delivery.timeNs());
-        boolean wasMerged = state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
-                && state.instruments.isListed(then)
-                && names.instruments().survivor(then) == present.underlying();
         return new UnderlyingTrade(
-                wasMerged ? then : present.underlying(),
+                state.arrivals.stockAt(option, delivery.timeNs()),
                 quantity.millionths(),
                 price,
                 remainder.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));

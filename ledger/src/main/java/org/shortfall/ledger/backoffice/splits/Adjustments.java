@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.instruments.StandIn;
@@ -30,6 +33,7 @@ import org.shortfall.protocol.Smile;
 public final class Adjustments implements Section {
     private final InstrumentTable instruments;
     private final Effects effects;
+    private final LongFunction<ClosedPasts> cutOffsOver;
     private final SortedMap<Integer, Adjustment> byInstrument = new ConcurrentSkipListMap<>();
     private final BitSet adjusted = new BitSet();
 
@@ -40,7 +44,8 @@ public final class Adjustments implements Section {
     private long latestConversionNs;
     private ObjIntConsumer<Adjustment> onChanged = (_, _) -> {};
 
-    public Adjustments(InstrumentTable instruments, Effects effects) {
+    public Adjustments(InstrumentTable instruments, Effects effects, LongFunction<ClosedPasts> cutOffsOver) {
+        this.cutOffsOver = cutOffsOver;
         this.instruments = instruments;
         this.effects = effects;
     }
@@ -117,7 +122,14 @@ public final class Adjustments implements Section {
         onChanged.accept(old, id);
         Payouts owed = payouts(id);
         if (!owed.bySplit().subList(0, paid.size()).equals(paid)) {
-            effects.toHolders(new BookEffect.CorrectedPayouts(owed, paid));
+            ClosedPasts pasts = IntStream.range(0, paid.size())
+                    .filter(split ->
+                            paid.get(split).price() != owed.bySplit().get(split).price())
+                    .mapToObj(split ->
+                            cutOffsOver.apply(paid.get(split).conversion().effectiveNs()))
+                    .findFirst()
+                    .orElse(ClosedPasts.NONE);
+            effects.toHolders(new BookEffect.CorrectedPayouts(owed, paid, pasts));
         }
     }
 

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.splits;
 
 import java.time.LocalDate;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Ratio;
@@ -8,6 +9,8 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.ledger.instruments.JournalDays;
+import org.shortfall.ledger.names.FormerNames;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.ledger.snapshot.Section;
@@ -32,7 +35,10 @@ public final class Arrivals implements Section {
     private static final int MERGED_NS = 7;
     private static final int ABSORBED_NS = 8;
 
-    private final LongRows rows = new LongRows(ABSORBED_NS + 1);
+    /** One more than the id of the stock that an option was on until a merger. */
+    private static final int FORMER_STOCK = 9;
+
+    private final LongRows rows = new LongRows(FORMER_STOCK + 1);
     private final Sections state;
 
     public Arrivals(Sections state) {
@@ -56,8 +62,20 @@ public final class Arrivals implements Section {
         Instrument terms = state.instruments.given(id);
         noteIfChanged(id, STRIKE_NS, old.strike(), terms.strike());
         noteIfChanged(id, LIQUID_NS, old.liquidQuantity(), terms.liquidQuantity());
+        if (terms.kind().isOption() && old.expiry() != null && !old.expiry().equals(terms.expiry())) {
+            doubtIfPassedOver(id, old.expiry());
+        }
         if (old.price() != terms.price()) {
             rows.set(id, PRICE_NS, nowNs());
+        }
+    }
+
+    /** A split leaves an option that has expired as it is, which is wrong if its date was. */
+    private void doubtIfPassedOver(int option, LocalDate oldExpiry) {
+        if (state.adjustments.of(state.instruments.get(option).terms().underlying()).conversions().stream()
+                .anyMatch(split -> oldExpiry.toEpochDay() < JournalDays.dayAt(split.effectiveNs())
+                        && !state.unadjusted.expiredBefore(option, split.effectiveNs()))) {
+            state.doubts.raiseOnAllWhoHaveHeld(option, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.EXPIRED_AT_SPLIT));
         }
     }
 
@@ -100,9 +118,44 @@ public final class Arrivals implements Section {
             return false;
         }
         long settledNs = rows.get(id, SETTLED_NS);
-        LocalDate expiry = state.instruments.get(id).expiry();
-        return timeNs < (settledNs == 0 ? nowNs() : settledNs)
-                && (expiry == null || JournalDays.dayAt(timeNs) <= expiry.toEpochDay());
+        return timeNs < (settledNs == 0 ? nowNs() : settledNs) && !state.unadjusted.expiredBefore(id, timeNs);
+    }
+
+    /** The stock is about to be merged into a buyer, which its options will then be on. */
+    public void boughtWithItsOptions(int target) {
+        state.instruments.forEachOptionOn(target, option -> {
+            if (rows.get(option, FORMER_STOCK) == 0) {
+                rows.set(option, FORMER_STOCK, target + 1L);
+            }
+        });
+    }
+
+    /** The stock whose shares an option delivered at this time. It differs from the present one only before a merger. */
+    public int stockAt(int option, long timeNs) {
+        int present = state.instruments.get(option).terms().underlying();
+        InstrumentNames names = state.names.instruments();
+        int stock = (int) rows.get(option, FORMER_STOCK) - 1;
+        if (stock < 0 && isInForce()) {
+            // A merger before version 5 shows only in the terms that its ratio replaced.
+            Instrument then = state.adjustments.of(option).termsAt(timeNs, state.instruments.given(option));
+            stock = names.idAt(Objects.requireNonNull(then.underlying()), timeNs);
+        }
+        while (state.instruments.isListed(stock) && stock != present && names.survivor(stock) == present) {
+            FormerNames.Former merger = names.formerOwners.ofInstrument(stock, timeNs);
+            if (merger != null) {
+                return stock;
+            }
+            merger = names.formerOwners.ofInstrument(stock, -1);
+            stock = merger == null ? present : merger.buyer();
+        }
+        return present;
+    }
+
+    /** Whether the option's present stock, which split at this time, was not yet its own. */
+    boolean wasOnAnotherAt(int option, long timeNs) {
+        return rows.get(option, FORMER_STOCK) != 0
+                && stockAt(option, timeNs - 1)
+                        != state.instruments.get(option).terms().underlying();
     }
 
     /**

@@ -185,10 +185,9 @@ public final class Disputes implements Section {
         awaited.remove(id);
     }
 
-    /** An instrument has one settlement, so any that is booked replaces a misprint. The same goes for an option's terms. */
+    /** An instrument has one settlement, so any that is booked replaces a misprint. An adjustment's figures are only its name and time. */
     private static long keyOfBooking(DisputedAction dispute) {
-        boolean isReplaced = dispute.sort() == Sort.SETTLEMENT || dispute.sort() == Sort.ADJUSTMENT;
-        return RecentKeys.key(dispute.sort().name(), isReplaced ? "" : dispute.figures());
+        return RecentKeys.key(dispute.sort().name(), dispute.sort() == Sort.SETTLEMENT ? "" : dispute.figures());
     }
 
     /** Those that the input in hand has raised. */

@@ -267,6 +267,7 @@ public final class Splits {
         }
         Conversion split = history.conversions().get(history.eraAt(timeNs));
         return !adjustments.isSettled(option)
+                && !state.arrivals.wasOnAnotherAt(option, split.effectiveNs())
                 && !state.unadjusted.expiredBefore(option, split.effectiveNs())
                 && adjustments.of(option).conversions().stream().noneMatch(own -> own.position() <= split.position());
     }

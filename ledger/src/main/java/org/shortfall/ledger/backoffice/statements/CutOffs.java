@@ -40,7 +40,7 @@ public final class CutOffs implements Section {
     }
 
     /** Each account's cut-offs as they are now, for any thread. Nothing is copied if none reaches this time. */
-    ClosedPasts reaching(long timeNs) {
+    public ClosedPasts reaching(long timeNs) {
         if (!coversAny(timeNs)) {
             return ClosedPasts.NONE;
         } else if (frozen == null) {
