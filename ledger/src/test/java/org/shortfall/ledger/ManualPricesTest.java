@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
@@ -48,6 +49,19 @@ class ManualPricesTest {
         assertThat(staleReasons()).hasSize(1);
         market.define("X price=101");
         assertThat(staleReasons()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V5, 2027-02-22, 48", "V5, 2027-02-25, 96", "V5, 2027-02-21, 66", "V4, 2027-02-22, 96"})
+    void onlyAWeekendMakesAPriceLastOverTwoDays(Version version, String day, double hours) {
+        market = new PortfolioDesk(version, day, X);
+        holder = market.open("rules", "X=10");
+        market.waitHours(0);
+
+        market.waitHours(hours - 0.1);
+        assertThat(staleReasons()).isEmpty();
+        market.waitHours(0.1);
+        assertThat(staleReasons()).hasSize(1);
     }
 
     @Test

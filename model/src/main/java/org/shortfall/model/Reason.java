@@ -81,7 +81,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 false,
                 "its price came with no time, and may be from either side of a split or a dividend"),
-        OLD_PRICE(Flag.STALE, false, "the price was set by hand over four days ago"),
+        OLD_PRICE(Flag.STALE, false, "the price was set by hand over two weekdays ago"),
         AWAITED_DELIVERY(
                 Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come"),
         BUST_AFTER_STATEMENT(
@@ -99,7 +99,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE, false, "a split came late, so its fraction of a share was paid at a later price"),
         UNSURE_MERGER(
                 Flag.INCOMPLETE, false, "its shares from a merger may be wrong: reconcile it, and confirm the stock"),
-        DISPUTED_ACTION(Flag.INCOMPLETE, false, "a corporate action was sent that could not be booked");
+        DISPUTED_ACTION(Flag.INCOMPLETE, false, "a corporate action was sent that could not be booked"),
+        UNDEFINED_CLASS(
+                Flag.INCOMPLETE, false, "the stock nets with others in a class that names no instrument: define or change it");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -175,6 +175,14 @@ final class QualifiedRow implements Fields {
         if (mark != null) {
             currency = currencyOf(column, mark, currency, defined);
         }
+        // The row would wait for a definition, and nothing would compare its currency with that.
+        if (defined == null
+                && currency != null
+                && !Denomination.of(currency).currency().equals(Instrument.BASE_CURRENCY)
+                && !Denomination.of(currency).inHundredths()) {
+            throw new InvalidInputException("%s '%s' is in %s, and %s is not defined"
+                    .formatted(column, row.cell(column), currency, name(INSTRUMENT, "")));
+        }
         return Decimals.of(
                 column,
                 currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
@@ -310,11 +318,6 @@ final class QualifiedRow implements Fields {
             requireIn(stated, column, mark);
             return stated;
         }
-        String code = mark.codeNear(defined == null ? Instrument.BASE_CURRENCY : defined.currency());
-        if (defined == null && !code.equals(Instrument.BASE_CURRENCY)) {
-            throw new InvalidInputException("%s '%s' is in %s, and %s is not defined"
-                    .formatted(column, row.cell(column), code, name(INSTRUMENT, "")));
-        }
-        return code;
+        return mark.codeNear(defined == null ? Instrument.BASE_CURRENCY : defined.currency());
     }
 }

@@ -126,6 +126,7 @@ class BrokerExportsTest {
             FILLS       | Action=Dividend                 | side 'Dividend' is not buy, sell, long or short
             DIVIDENDS   | ex_time=2027-02-01T14:30Z; Dividend Type=Stock Dividend | type 'Stock Dividend' is not one of regular, cash, special
             FILLS       | Currency=JPY                    | the price is in JPY, but OAK is priced in USD
+            FILLS       | instrument=LATER; Currency=JPY  | is in JPY, and LATER is not defined
             FILLS       | price=£80                       | the price is in GBP, but OAK is priced in USD
             FILLS       | price=80 EUR                    | the price is in EUR, but OAK is priced in USD
             FILLS       | instrument=VOD; price=$80       | the price is in USD, but VOD is priced in GBP

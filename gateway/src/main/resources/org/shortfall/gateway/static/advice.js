@@ -30,6 +30,7 @@ const ENDINGS = {
   unsure_merger: CONFIRM,
   estimated_fraction:
     "Load the last price of the old shares with its time (shortfall load prices), or: shortfall confirm INSTRUMENT --reason TEXT",
+  undefined_class: "Define the instrument that the class names, or give the stock its own name as its class.",
   late_feed: "It ends when the feed sends prices again.",
   never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
   old_price: "Load a later price (shortfall load prices).",

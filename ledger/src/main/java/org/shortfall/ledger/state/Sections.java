@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.ledger.backoffice.definitions.ReplacedRates;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -91,6 +92,7 @@ public final class Sections {
     public final EstimatedFractions fractions;
     public final UnadjustedOptions unadjusted;
     public final OwedTerms owedTerms;
+    public final ReplacedRates replacedRates = new ReplacedRates(this);
     public final BookedDeliveries delivered = new BookedDeliveries(this);
     public final Dividends dividends;
     public final DividendPayer payer;
@@ -184,6 +186,7 @@ public final class Sections {
         sections.put(Part.FORMER_NAMES, names.instruments().formerOwners);
         sections.put(Part.UNADJUSTED_OPTIONS, unadjusted);
         sections.put(Part.OWED_TERMS, owedTerms);
+        sections.put(Part.REPLACED_RATES, replacedRates.rows);
         sections.put(Part.BOOKED_DELIVERIES, delivered);
         sections.put(Part.REDEFINED_TERMS, prices.redefinedHoldings);
         sections.put(Part.DIVIDENDS, dividends);

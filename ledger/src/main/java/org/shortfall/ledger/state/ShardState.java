@@ -206,6 +206,7 @@ public final class ShardState {
         sections.repricing.tellBooks();
         sections.prices.unmentioned.tellDesk();
         sections.prices.redefinedHoldings.flag();
+        sections.prices.classes.flag();
         sections.doubts.tellBooks();
     }
 

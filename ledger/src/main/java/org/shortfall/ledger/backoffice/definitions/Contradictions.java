@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.ledger.names.Names;
+import java.util.BitSet;
+import java.time.LocalDate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
@@ -25,6 +29,7 @@ record Contradictions(Sections state) {
         }
         if (old == null) {
             checkSymbol(given.instrument(), given, 0);
+            checkSettlementTime(given);
             if (state.expired.pastNames.mayBeForgotten(given)) {
                 throw new InvalidInputException(
                         given.instrument()
@@ -36,6 +41,39 @@ record Contradictions(Sections state) {
             InstrumentNames names = state.names.instruments();
             names.namesOf(names.id(old.instrument())).forEach(name -> checkSymbol(name, given, MOST_DAYS_MOVED));
         }
+    }
+
+    /** An index's options of one day may settle at both ends of it, and a morning's long must not cover an afternoon's short. */
+    private void checkSettlementTime(Instrument given) {
+        LocalDate expiry = given.expiry();
+        int index = given.underlying() == null
+                ? Names.UNKNOWN
+                : state.names.instruments().id(given.underlying());
+        if (!state.versions.has(RuleChange.MIXED_SETTLEMENTS_ARE_STATED)
+                || expiry == null
+                || given.risk().settles() != null
+                || !state.instruments.isListed(index)
+                || !state.instruments.isIndex(index)) {
+            return;
+        }
+        String root = rootOf(given.instrument());
+        BitSet ofItsDay = new BitSet();
+        state.instruments.forEachOptionOn(index, other -> {
+            Terms terms = state.instruments.get(other).terms();
+            ofItsDay.set(other, terms.expiryDay() == expiry.toEpochDay() && terms.risk().settlesInTheMorning());
+        });
+        int morning = ofItsDay.nextSetBit(0);
+        String name = morning < 0 ? null : state.names.instruments().name(morning);
+        // Another root than the morning's is how exchanges name the afternoon's.
+        if (name != null && (root == null || rootOf(name) == null || root.equals(rootOf(name)))) {
+            throw new InvalidInputException("%s settles in the morning of that day, so state settles for %s: am or pm"
+                    .formatted(name, given.instrument()));
+        }
+    }
+
+    private static @Nullable String rootOf(String name) {
+        OsiSymbol symbol = OsiSymbol.parse(name);
+        return symbol == null ? null : symbol.root().strip();
     }
 
     /** An earlier version took such terms. A split has its own doubt for a symbol that it left behind. */

@@ -84,7 +84,7 @@ public final class Definitions {
         }
         String underlying = terms.underlying();
         if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
-            return instrument(terms);
+            return instrument(terms, sent.kind() != null);
         }
         // A new option takes some terms from its underlying, so the row itself must wait for that.
         names.intern(sent.instrument());
@@ -109,6 +109,10 @@ public final class Definitions {
     }
 
     public Verdict instrument(Instrument sent) {
+        return instrument(sent, true);
+    }
+
+    private Verdict instrument(Instrument sent, boolean isWhole) {
         if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
             return Verdict.DUPLICATE;
         }
@@ -126,6 +130,9 @@ public final class Definitions {
         }
         if (need(given) != null && lacksRoom()) {
             return Suspense.FULL;
+        }
+        if (old != null) {
+            state.replacedRates.change(id, instruments.given(id), given, isWhole);
         }
         admitFeed(given.feed());
         if (old != null && instruments.given(id).equals(given) && !suspense.holdsLike(given)) {

@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.prices;
 
+import org.shortfall.ledger.instruments.JournalDays;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.actions.Adjustment;
@@ -25,8 +28,10 @@ import org.shortfall.protocol.Marks;
  * from that time and the prices' dates alone, so it does not matter when a replica looks, as long as it looks in time.
  */
 public final class ManualPrices implements Section {
-    /** A Friday's close lasts through a long weekend, until Tuesday's. */
-    private static final long LIFE_NS = TimeUnit.DAYS.toNanos(4);
+    /** A close lasts until the next but one is due, as the day between may be a holiday. */
+    private static final long LIFE_ON_WEEKDAYS_NS = TimeUnit.DAYS.toNanos(2);
+
+    private static final long LIFE_BEFORE_VERSION_5_NS = TimeUnit.DAYS.toNanos(4);
 
     /** Prices grow old on the minute, so that a file of them costs one search and not one each. */
     private static final long STEP_NS = TimeUnit.MINUTES.toNanos(1);
@@ -196,7 +201,7 @@ public final class ManualPrices implements Section {
     private void review(int id) {
         boolean isOpeningPrice = state.adjustments.of(id).override() == null && isOpeningPrice(id);
         long pricedNs = pricedNs(id);
-        long oldFromNs = Math.ceilDiv(Math.min(pricedNs, Long.MAX_VALUE / 2) + LIFE_NS, STEP_NS) * STEP_NS;
+        long oldFromNs = Math.ceilDiv(endOfLifeNs(Math.min(pricedNs, Long.MAX_VALUE / 2)), STEP_NS) * STEP_NS;
         if (isOpeningPrice && pricedNs == 0) {
             end(id);
         } else if (state.calendar.nowNs() < oldFromNs) {
@@ -211,6 +216,23 @@ public final class ManualPrices implements Section {
                             ? Phrase.NONE
                             : Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
         }
+    }
+
+    private long endOfLifeNs(long pricedNs) {
+        if (!state.versions.has(RuleChange.TWO_WEEKDAYS_BY_HAND)) {
+            return pricedNs + LIFE_BEFORE_VERSION_5_NS;
+        }
+        long timeNs = pricedNs;
+        for (long leftNs = LIFE_ON_WEEKDAYS_NS; leftNs > 0; ) {
+            long day = JournalDays.dayAt(timeNs);
+            long restNs = JournalDays.startNs(day + 1) - timeNs;
+            if (LocalDate.ofEpochDay(day).getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0) {
+                restNs = Math.min(restNs, leftNs);
+                leftNs -= restNs;
+            }
+            timeNs += restNs;
+        }
+        return timeNs;
     }
 
     private void end(int id) {

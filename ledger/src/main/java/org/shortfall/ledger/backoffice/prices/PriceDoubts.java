@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.prices;
 
+import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class PriceDoubts {
     public final Lapses lapses;
     public final Unmentioned unmentioned;
     public final RedefinedHoldings redefinedHoldings;
+    public final UndefinedClasses classes;
     private final UnsettledExpiries expiries;
     private final Sections state;
 
@@ -53,6 +55,7 @@ public final class PriceDoubts {
         lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
+        classes = new UndefinedClasses(state);
         expiries = new UnsettledExpiries(state);
         state.instruments.onDefined(this::defined);
         state.adjustments.onChanged(this::adjusted);
@@ -162,6 +165,7 @@ public final class PriceDoubts {
         }
         manual.follow(id);
         expiries.review(id);
+        classes.defined(old, id);
     }
 
     private void adjusted(Adjustment old, int id) {
