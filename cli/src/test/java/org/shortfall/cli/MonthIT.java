@@ -150,6 +150,8 @@ class MonthIT {
                         Decimals.ONE,
                         timeNs));
         client.submit(new CloseSource("venue-" + day)).join();
+        client.submit(new Tick("ACME", 52 * Decimals.ONE, Clock.SYSTEM.wallNs()))
+                .join();
         submit(client, CALLS, number -> new Expiry(call.apply(number), 3 * Decimals.ONE));
     }
 

@@ -101,7 +101,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE, false, "its shares from a merger may be wrong: reconcile it, and confirm the stock"),
         DISPUTED_ACTION(Flag.INCOMPLETE, false, "a corporate action was sent that could not be booked"),
         UNDEFINED_CLASS(
-                Flag.INCOMPLETE, false, "the stock nets with others in a class that names no instrument: define or change it");
+                Flag.INCOMPLETE,
+                false,
+                "the stock nets with others in a class that names no instrument: define or change it");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.state;
 
-import org.shortfall.ledger.backoffice.definitions.ReplacedRates;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.definitions.ExpiredInstruments;
+import org.shortfall.ledger.backoffice.definitions.ReplacedRates;
 import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;

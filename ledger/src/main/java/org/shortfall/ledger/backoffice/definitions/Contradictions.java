@@ -1,15 +1,15 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.margin.rules.Terms;
-import org.shortfall.ledger.names.Names;
-import java.util.BitSet;
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
@@ -60,7 +60,9 @@ record Contradictions(Sections state) {
         BitSet ofItsDay = new BitSet();
         state.instruments.forEachOptionOn(index, other -> {
             Terms terms = state.instruments.get(other).terms();
-            ofItsDay.set(other, terms.expiryDay() == expiry.toEpochDay() && terms.risk().settlesInTheMorning());
+            ofItsDay.set(
+                    other,
+                    terms.expiryDay() == expiry.toEpochDay() && terms.risk().settlesInTheMorning());
         });
         int morning = ofItsDay.nextSetBit(0);
         String name = morning < 0 ? null : state.names.instruments().name(morning);

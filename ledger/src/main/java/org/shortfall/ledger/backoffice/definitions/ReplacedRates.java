@@ -44,7 +44,8 @@ public final class ReplacedRates {
     }
 
     private long key(int id, Instrument terms) {
-        return RecentKeys.key(state.names.instruments().name(id), ratesOf(terms).toString(), Long.toString(terms.price()));
+        return RecentKeys.key(
+                state.names.instruments().name(id), ratesOf(terms).toString(), Long.toString(terms.price()));
     }
 
     private static List<Long> ratesOf(Instrument terms) {

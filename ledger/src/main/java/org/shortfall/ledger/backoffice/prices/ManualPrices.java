@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.prices;
 
-import org.shortfall.ledger.instruments.JournalDays;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.ledger.snapshot.Section;

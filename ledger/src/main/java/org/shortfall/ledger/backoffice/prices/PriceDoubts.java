@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.prices;
 
-import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
+import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
 import org.shortfall.ledger.backoffice.flags.EarlyFills;
 import org.shortfall.ledger.backoffice.payouts.Lapses;
 import org.shortfall.ledger.backoffice.payouts.UnsettledExpiries;
