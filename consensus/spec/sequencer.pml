@@ -13,7 +13,7 @@
  * That covers every way in which a site can seem to go dark and return. A node that is about to stop may make its
  * promise final, and may then run on for any time.
  *
- * Left out: snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
+ * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
  * exchanges is one step here. A new term reaches the disk at once, with all earlier writes. An empty or damaged disk is
  * just an old one that nobody knows about.
  */
@@ -523,6 +523,11 @@ active [3] proctype Machine() {
     /* A truthful operator attests to a disk, or to the end of a partner's process. */
     :: d_step { !node[ME].verified && badDisk != ME && !RELIES_UNSEEN(NEXT, ME) && !RELIES_UNSEEN(OTHER, ME) ->
             node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
+#ifdef ERAS
+    /* To attest a damaged disk skips to a later term. If the operator is truthful, as when its repair was not yet recorded, that loses nothing. */
+    :: d_step { !node[ME].verified && badDisk != ME && !RELIES_UNSEEN(NEXT, ME) && !RELIES_UNSEEN(OTHER, ME) && node[ME].term < TERMS - 1 ->
+            enter(ME, TERMS - 1); node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
+#endif
     :: d_step { PARTNER != NOBODY && node[ME].verified && !node[ME].retired && HAS_STOPPED(PARTNER) &&
             (node[ME].boundTo != NOBODY || !node[ME].overridden) -> goOnAlone(ME) }
 #endif

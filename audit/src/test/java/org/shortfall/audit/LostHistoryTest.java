@@ -67,6 +67,29 @@ class LostHistoryTest {
         requireEquity(26, "25");
     }
 
+    @Test
+    void snapshotsThatARecoveryLostAreNotTakenForTheNewJournals(@TempDir Path early, @TempDir Path old) {
+        StorageOptions options = StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(early));
+        try (NodeFiles files = new NodeFiles(old, options)) {
+            files.commit(OPENING);
+            for (int number = 1; number <= 3; number++) {
+                files.commit(payment(number, 1));
+                files.snapshot();
+            }
+        }
+        try (NodeFiles files = new NodeFiles(data, options)) {
+            files.openArchive();
+            files.commit(OPENING);
+            for (int number = 1; number <= 5; number++) {
+                files.commit(payment(number, 2));
+            }
+            files.snapshot();
+        }
+        archive = early;
+        requireEquity(2, "2");
+        requireEquity(4, "6");
+    }
+
     private void rebuild(boolean inRecovery) {
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.miss(OPENING);

@@ -43,6 +43,12 @@ final class NodeFiles implements AutoCloseable {
         commit(new Activation(version));
     }
 
+    void openArchive() {
+        folder.archiveOn(Runnable::run, _ -> {}, failure -> {
+            throw failure;
+        });
+    }
+
     /** Returns the position after the body. */
     long commit(Body body) {
         propose(body);

@@ -3,6 +3,8 @@ package org.shortfall.consensus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.shortfall.consensus.Message.HistoryReply;
+import org.shortfall.consensus.Message.HistoryQuery;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Chunk;
@@ -61,6 +63,8 @@ record Envelope(long linkId, long term, Message message) {
                         .flag(m.wantsReply());
             case ChunkRequest m -> head(8).numbers(m.snapshotIndex(), m.offset(), m.length());
             case SnapshotWanted m -> head(10).numbers(m.afterIndex());
+            case HistoryQuery(LogEnd committed) -> head(11).numbers(committed.term(), committed.index());
+            case HistoryReply m -> head(12).flag(m.shared());
             case Chunk m -> head(9).numbers(m.snapshotIndex(), m.offset()).bytes(m.bytes());
         };
         return out.parts();
@@ -120,6 +124,8 @@ record Envelope(long linkId, long term, Message message) {
             case 8 -> new ChunkRequest(in.number(), in.number(), in.number());
             case 9 -> new Chunk(in.number(), in.number(), in.bytes());
             case 10 -> new SnapshotWanted(in.number());
+            case 11 -> new HistoryQuery(readLogEnd(in));
+            case 12 -> new HistoryReply(in.flag());
             default -> throw in.malformed("unknown kind " + kind);
         };
     }

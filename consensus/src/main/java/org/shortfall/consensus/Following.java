@@ -1,5 +1,7 @@
 package org.shortfall.consensus;
 
+import org.shortfall.consensus.Message.HistoryReply;
+import org.shortfall.consensus.Message.HistoryQuery;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.FromLeader;
@@ -11,6 +13,13 @@ import org.shortfall.consensus.Message.Stage;
 
 /** Following one leader for one term: takes its entries, learns what is committed, and becomes verified. */
 final class Following {
+    /** Whether what is committed here is a prefix of the leader's log. Only a recovery puts that in doubt. */
+    private enum History {
+        IN_DOUBT,
+        SHARED,
+        GIVEN_UP
+    }
+
     private final Voter voter;
     private final EntryLog log;
     private final Standing standing;
@@ -18,6 +27,7 @@ final class Following {
     private final SnapshotFetch fetch;
     private final SnapshotServer snapshots;
     private final EarlyAppends early;
+    private History history;
     private long matchIndex;
     private long leaderCommitIndex;
     private long leaderDurableIndex;
@@ -38,6 +48,7 @@ final class Following {
         this.snapshots = snapshots;
         this.early = new EarlyAppends(2 * voter.settings().windowBytes());
         this.matchIndex = log.commitIndex();
+        this.history = Eras.areOneHistory(log.end(), standing.term()) ? History.SHARED : History.IN_DOUBT;
     }
 
     int leader() {
@@ -61,7 +72,12 @@ final class Following {
             // voted to depose it, and the disk may have lost that vote.
             return;
         }
+        if (history != History.SHARED) {
+            settleHistory(message);
+            return;
+        }
         switch (message) {
+            case HistoryReply _ -> {}
             case Append append -> onAppend(append);
             case Notice notice -> onNotice(notice);
             case Heartbeat heartbeat -> onHeartbeat(heartbeat);
@@ -88,6 +104,21 @@ final class Following {
 
     long deadline() {
         return standing.verified() ? voter.reads().askDeadline() : Long.MAX_VALUE;
+    }
+
+    private void settleHistory(FromLeader message) {
+        if (history == History.GIVEN_UP) {
+            return;
+        }
+        if (message instanceof Heartbeat) {
+            leader.send(new HistoryQuery(log.endAt(log.commitIndex())));
+        } else if (message instanceof HistoryReply(boolean shared)) {
+            history = shared ? History.SHARED : History.GIVEN_UP;
+            ackOwed = true;
+            if (!shared) {
+                voter.host().onHistoryGivenUp();
+            }
+        }
     }
 
     private void onAppend(Append append) {
@@ -180,8 +211,10 @@ final class Following {
     }
 
     private Stage stage() {
-        if (!standing.verified()) {
-            return standing.floorKnown() ? Stage.UNVERIFIED : Stage.PROBING;
+        if (!standing.floorKnown() || history != History.SHARED) {
+            return Stage.PROBING;
+        } else if (!standing.verified()) {
+            return Stage.UNVERIFIED;
         }
         boolean keepingUp = log.bytesBetween(log.handedOutIndex(), log.commitIndex())
                 < voter.settings().windowBytes();

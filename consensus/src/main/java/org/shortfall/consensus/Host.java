@@ -44,6 +44,12 @@ public interface Host {
      */
     void installSnapshot(Snapshot snapshot);
 
+    /**
+     * The shard has been recovered, and the leader can't show that it has the entries that were committed here. This voter takes nothing
+     * from it. Put the disk's files aside, and start again with an empty one.
+     */
+    void onHistoryGivenUp();
+
     /** A boot of this peer that is new to this voter has answered it. */
     default void onPeerStarted(int member) {}
 

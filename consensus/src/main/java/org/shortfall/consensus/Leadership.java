@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.shortfall.consensus.Message.HistoryReply;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Heartbeat;
 import org.shortfall.consensus.Message.Notice;
@@ -57,7 +58,7 @@ final class Leadership {
         for (Link link : voter.links()) {
             Progress follower = new Progress(voter, link);
             Vote vote = votes.get(link.peer());
-            if (vote != null && vote.logEnd().compareTo(log.endAt(firstIndex - 1)) <= 0) {
+            if (vote != null && Eras.areOneHistory(vote.logEnd(), voter.standing().term()) && vote.logEnd().compareTo(log.endAt(firstIndex - 1)) <= 0) {
                 follower.startAfter(vote.commitIndex());
             }
             followers.add(follower);
@@ -95,6 +96,10 @@ final class Leadership {
                 sendHeartbeat(follower);
             }
         }
+    }
+
+    void onHistoryQuery(int from, LogEnd committed) {
+        voter.link(from).send(new HistoryReply(committed.term() == 0 || log.holds(committed.index(), committed.term())));
     }
 
     void onPeerRestarted(int peer) {

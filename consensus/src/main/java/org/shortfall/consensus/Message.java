@@ -61,6 +61,12 @@ sealed interface Message {
     /** The follower has the log, but can't start from its snapshot at this index, and asks for an offer of a later one. */
     record SnapshotWanted(long afterIndex) implements Message {}
 
+    /** A follower whose log is from before a recovery asks whether the leader has its last committed entry. See {@link Eras}. */
+    record HistoryQuery(LogEnd committed) implements Message {}
+
+    /** @param shared the leader's log holds that entry. False also if it no longer reaches so far back */
+    record HistoryReply(boolean shared) implements FromLeader {}
+
     /**
      * A follower's whole state, so that only the latest one matters.
      *
@@ -81,7 +87,7 @@ sealed interface Message {
 
     /** How far a follower has come since it started. */
     enum Stage {
-        /** It has not heard both peers' terms, so it takes no entries. */
+        /** It has not heard both peers' terms, or whether its history is the leader's, so it takes no entries. */
         PROBING,
         UNVERIFIED,
         VERIFIED,

@@ -3,6 +3,7 @@ package org.shortfall.consensus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.shortfall.consensus.Message.HistoryQuery;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Chunk;
@@ -255,9 +256,14 @@ public final class Sequencer {
         advance();
     }
 
-    /** Whether this voter is known to have lost something that it has not got back. */
-    public boolean isDamaged() {
-        return voter.standing().trust() == Trust.DAMAGED;
+    /** Names the latest recovery that the committed entries have been through, by its time in seconds. It is 0 if there was none. */
+    public long era() {
+        return Eras.of(voter.log().termAt(commitIndex()));
+    }
+
+    /** The era of the entries that this voter would append. */
+    public long eraOfTerm() {
+        return Eras.of(term());
     }
 
     /** Whether {@link #attest} would change anything. */
@@ -268,8 +274,12 @@ public final class Sequencer {
     /**
      * The operator's override. It takes this disk to hold everything that the node ever acknowledged, and a partner that
      * the node can't hear to have stopped. If either is false, saved entries can be lost. The host keeps the audit record.
+     * To attest a damaged disk is a recovery, which begins an era.
      */
-    public void attest() {
+    public void attest(long unixSeconds) {
+        if (voter.standing().trust() == Trust.DAMAGED) {
+            roles.enterTerm(Eras.firstTermAfter(term(), unixSeconds));
+        }
         if (!voter.standing().verified()) {
             voter.standing().fixFloor();
             voter.becomeVerified("an operator attested that the disk is current");
@@ -342,6 +352,12 @@ public final class Sequencer {
                 Leadership leadership = roles.leadership();
                 if (leadership != null) {
                     leadership.offerSnapshot(from, wanted.afterIndex() + 1);
+                }
+            }
+            case HistoryQuery(LogEnd committed) -> {
+                Leadership leadership = roles.leadership();
+                if (leadership != null) {
+                    leadership.onHistoryQuery(from, committed);
                 }
             }
             case Chunk chunk -> fetch.onChunk(from, chunk);

@@ -78,7 +78,7 @@ class BoundVoterTest {
         peers.greet(B, 3, new PairState(2, new LogEnd(3, 1), 0, false, false, true));
         peers.waitMs(400);
         assertThat(peers.pairStateFor(C).vouches()).isFalse();
-        voter.attest();
+        voter.attest(0);
         peers.restart(C);
         assertThat(peers.pairStateFor(C).vouches()).isTrue();
         peers.restart(B);
@@ -109,7 +109,7 @@ class BoundVoterTest {
 
     @Test
     void aLeaderTellsABootWhatIsDurableOnlyOnceItKnowsItsFloor() {
-        voter.attest();
+        voter.attest(0);
         peers.deliver(B, 4, VOTE);
         peers.waitMs(50);
         assertThat(peers.toldDurableIndex(B)).isEqualTo(2);
@@ -120,7 +120,7 @@ class BoundVoterTest {
     }
 
     private void followBWhileCIsDark(long term) {
-        voter.attest();
+        voter.attest(0);
         peers.greet(B, term, MISSES_C);
         for (int heartbeat = 0; heartbeat < 1010; heartbeat++) {
             peers.deliver(B, term, new Notice(0, 0));

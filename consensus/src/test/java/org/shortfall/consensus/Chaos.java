@@ -109,7 +109,7 @@ final class Chaos {
                 cluster.crash(peer.id());
             }
         }
-        node.run(node.sequencer::attest);
+        node.run(() -> node.sequencer.attest(0));
     }
 
     private void spoilDisk() {

@@ -15,6 +15,9 @@ final class Checker {
     private final TreeMap<Long, Long> commitIndexSince = new TreeMap<>(Map.of(-1L, 0L));
     final List<Long> terms = new ArrayList<>();
     boolean trustsVouchers = true;
+    /** For after a recovery, when what was committed no longer binds. */
+    boolean allowsLoss;
+
     private long commitIndex;
 
     void leads(int node, long term) {
@@ -42,17 +45,17 @@ final class Checker {
     }
 
     void reached(long index, long stateHash) {
-        require(stateHashes.computeIfAbsent(index, _ -> stateHash) == stateHash, "two states differ at one index");
+        require(allowsLoss || stateHashes.computeIfAbsent(index, _ -> stateHash) == stateHash, "two states differ at one index");
     }
 
     /** A voter says that it has been in every majority. */
     void vouches(long lastIndex) {
-        require(!trustsVouchers || lastIndex >= commitIndex, "a voter vouches although it lacks a committed entry");
+        require(allowsLoss || !trustsVouchers || lastIndex >= commitIndex, "a voter vouches although it lacks a committed entry");
     }
 
     /** Someone claims that nothing after the index was committed before that time. */
     void claimsCurrent(long atNs, long index) {
-        require(index >= commitIndexSince.lowerEntry(atNs).getValue(), "a read would miss a committed entry");
+        require(allowsLoss || index >= commitIndexSince.lowerEntry(atNs).getValue(), "a read would miss a committed entry");
     }
 
     long commitIndex() {

@@ -41,7 +41,7 @@ class CountingRulesTest {
 
     @Test
     void aVoteFromABetterLogDoesNotCount() {
-        voter.attest();
+        voter.attest(0);
         peers.deliver(B, 4, new Vote(new LogEnd(2, 1), 0, Trust.VERIFIED));
         assertThat(voter.isLeader()).isFalse();
         peers.deliver(C, 4, VOTE);
@@ -68,7 +68,7 @@ class CountingRulesTest {
 
     @Test
     void aFollowerInfersACommitOnlyFromAnEntryOfTheCurrentTerm() {
-        voter.attest();
+        voter.attest(0);
         peers.deliver(B, 3, new Notice(0, 2));
         peers.deliver(B, 3, new Append(new LogEnd(0, 0), 0, 0, List.of(OLD)));
         assertThat(voter.commitIndex()).isZero();
@@ -86,7 +86,7 @@ class CountingRulesTest {
 
     @Test
     void aVoterThatHasPledgedEntersNoEarlierTerm() {
-        voter.attest();
+        voter.attest(0);
         peers.deliver(C, 3, new Notice(0, 0));
         peers.waitMs(50);
         peers.deliver(B, 3, new PreVote(6, new LogEnd(3, 9), Trust.VERIFIED, true, true));

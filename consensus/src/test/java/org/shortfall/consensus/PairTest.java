@@ -133,7 +133,7 @@ class PairTest {
         cluster.restartWith(C, SimDisk.empty());
         assertThat(cluster.acceptsWrites()).isFalse();
 
-        cluster.node(left).run(cluster.sequencer(left)::attest);
+        cluster.node(left).run(() -> cluster.sequencer(left).attest(0));
         assertThat(cluster.acceptsWrites()).isTrue();
         assertThat(cluster.status(left).partner()).isEqualTo(C);
         assertThat(cluster.sequencer(left).canBeAttested()).isFalse();
@@ -147,7 +147,7 @@ class PairTest {
     void anAttestationCoversALaterBootOfTheThird() {
         cluster.crash(A, C);
         cluster.runMs(400);
-        cluster.node(B).run(cluster.sequencer(B)::attest);
+        cluster.node(B).run(() -> cluster.sequencer(B).attest(0));
         cluster.network.heal();
         cluster.start(C);
         assertThat(cluster.acceptsWrites()).isTrue();
@@ -158,7 +158,7 @@ class PairTest {
         cluster.checker.trustsVouchers = false;
         swapDarknessTo(B);
         cluster.runMs(400);
-        cluster.node(A).run(cluster.sequencer(A)::attest);
+        cluster.node(A).run(() -> cluster.sequencer(A).attest(0));
         assertThat(cluster.acceptsWrites()).isTrue();
         swapDarknessTo(C);
         cluster.restart(A);

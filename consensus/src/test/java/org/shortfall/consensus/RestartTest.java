@@ -147,7 +147,7 @@ class RestartTest {
         assertThat(cluster.node(A).confirmedReads).isZero();
 
         assertThat(cluster.sequencer(B).canBeAttested()).isTrue();
-        cluster.sequencer(B).attest();
+        cluster.sequencer(B).attest(0);
         assertThat(cluster.acceptsWrites()).isTrue();
         assertThat(cluster.node(B).events).anyMatch(event -> event.contains("operator attested"));
         assertThat(cluster.sequencer(B).canBeAttested()).isFalse();

@@ -109,5 +109,10 @@ final class ScriptedPeers implements Host {
     public void installSnapshot(Snapshot snapshot) {}
 
     @Override
+    public void onHistoryGivenUp() {
+        throw new AssertionError("no script has a recovery");
+    }
+
+    @Override
     public void onEvent(String description) {}
 }

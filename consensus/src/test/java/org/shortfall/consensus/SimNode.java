@@ -25,6 +25,7 @@ final class SimNode implements Host {
     boolean applying = true;
     long fsyncNs;
     long appliedIndex;
+    long stateHash;
     long confirmedReads;
     long installedSnapshots;
     boolean snapshotsHang;
@@ -40,7 +41,6 @@ final class SimNode implements Host {
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
     private final ByteArrayOutputStream incoming = new ByteArrayOutputStream();
     private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
-    private long stateHash;
     private long appliedAtNs;
     private long snapshotStartedIndex;
     private long pausedUntilNs;
@@ -204,6 +204,11 @@ final class SimNode implements Host {
                 sequencer.onSnapshotInstalled(snapshot);
             });
         });
+    }
+
+    @Override
+    public void onHistoryGivenUp() {
+        time.after(MS, () -> cluster.restartWith(id, SimDisk.empty()));
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.shortfall.consensus.DiskState;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
 import org.shortfall.consensus.MalformedException;
@@ -46,7 +47,6 @@ import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.files.Forks;
 import org.shortfall.replica.files.JournalWriter;
 import org.shortfall.replica.files.Recovered;
-import org.shortfall.replica.files.Restorations;
 import org.shortfall.replica.files.SequencerHost;
 import org.shortfall.replica.files.SnapshotTaker;
 import org.shortfall.replica.files.SnapshotTransfers;
@@ -123,7 +123,6 @@ public final class Replica {
     private final WarmUp warmUp;
     private final Vetting vetting;
     private final Forks forks;
-    private final Restorations restorations;
     private final SnapshotTaker taker;
     private final ShardRoom room;
     private final ShardService service;
@@ -168,6 +167,9 @@ public final class Replica {
         hashes = disputes.hashes();
         disputes.onStart(folder.rewind());
         Recovered recovered = Recovered.from(folder, stages.snapshots(), environment::log);
+        if (recovered.disk() == DiskState.EMPTY) {
+            hashes.forgetOwn();
+        }
         journal = recovered.journal();
         JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);
         transfers = new SnapshotTransfers(folder, event -> stages.sequencer().execute(() -> environment.log(event)));
@@ -236,8 +238,6 @@ public final class Replica {
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
-        restorations =
-                new Restorations(folder.recoveryMarkers(), progress, submissions, stages, boot, clock.monotonicNs());
         Queries queries = new Queries(
                 gates,
                 answers,
@@ -246,7 +246,7 @@ public final class Replica {
                 new PastQueries(files, room),
                 room.heap(),
                 report,
-                new Commands(sequencer, report, environment, restorations),
+                new Commands(sequencer, report, environment, agreed),
                 forks,
                 stages,
                 environment::log);
@@ -345,7 +345,6 @@ public final class Replica {
         warmUp.review(nowNs);
         forks.review(nowNs, sequencer.lastIndex(), taker.isWritingFork());
         sequencer.setAwaitsFirstState(forks.awaitsFirstState());
-        restorations.review(nowNs);
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
         pauseIfFull(nowNs);
@@ -637,6 +636,13 @@ public final class Replica {
         @Override
         public void onSnapshotLost(Snapshot snapshot) {
             taker.replace(snapshot);
+        }
+
+        @Override
+        public void onHistoryGivenUp() {
+            progress.dropLatest();
+            folder.condemnAsAbandoned();
+            environment.rebuild("its journal is from before a recovery, and may hold entries that the recovery gave up");
         }
 
         @Override

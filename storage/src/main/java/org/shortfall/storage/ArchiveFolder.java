@@ -12,27 +12,38 @@ import org.shortfall.storage.identities.SegmentFile;
 final class ArchiveFolder {
     private static final int MOST_REPORT_SEGMENTS_AT_ONCE = 64;
 
+    /** An empty file, for a run that has no other yet. */
+    private static final String BEGUN = "begun";
+
     private final Disk disk;
 
     private ArchiveFolder(Disk disk) {
         this.disk = disk;
     }
 
-    static ArchiveFolder open(Disk disk, FolderIdentity owner) {
+    static ArchiveFolder open(Disk disk, FolderIdentity owner, Disk folder) {
         if (!disk.exists(IdentityFile.NAME)) {
             new IdentityFile(owner, Origin.ARCHIVE).write(disk);
         } else if (IdentityFile.readOwn(disk, owner).origin() != Origin.ARCHIVE) {
             throw new StorageException(disk + " is a data folder, so it can't be the archive");
         }
         disk.syncFolder();
-        for (ArchiveRun run : ArchiveRun.list(disk)) {
-            PendingFile.deleteLeftovers(run);
+        List<ArchiveRun> runs = ArchiveRun.list(disk);
+        runs.forEach(PendingFile::deleteLeftovers);
+        if (!runs.isEmpty() && isAhead(runs.getLast(), folder)) {
+            // The folder's own snapshots may pass the run's before it has anything to archive.
+            try (PendingFile file = new PendingFile(new ArchiveRun(disk, runs.getLast().number() + 1), BEGUN)) {
+                file.publish();
+            }
         }
         return new ArchiveFolder(disk);
     }
 
     /** Whether a folder whose oldest segment is {@code first} goes on where the run ends. */
     static boolean continues(Disk run, Segment first) {
+        if (isAhead(run, first.disk())) {
+            return false;
+        }
         List<Segment> archived = Segment.list(run);
         if (archived.isEmpty()) {
             return true;
@@ -41,6 +52,14 @@ final class ArchiveFolder {
         // A segment is in both the archive and the folder from when it is copied until it is dropped, so the two may
         // overlap by one.
         return first.number() == last.number() + 1 || (first.number() == last.number() && sameBytes(first, last));
+    }
+
+    /** Snapshots are archived oldest first. So the folder has gone back, and a recovery may have given up what the run has since. */
+    private static boolean isAhead(Disk run, Disk folder) {
+        List<SnapshotFile> archived = SnapshotFile.list(run);
+        List<SnapshotFile> own = SnapshotFile.list(folder);
+        return !archived.isEmpty()
+                && (own.isEmpty() || archived.getLast().id().index() > own.getFirst().id().index());
     }
 
     /** Copies a data folder's oldest segment. */

@@ -46,7 +46,7 @@ public final class DataFolder implements AutoCloseable {
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
         Supplier<Disk> archiveDisk = options.archive();
-        this.archive = archiveDisk == null ? null : new Archiver(() -> ArchiveFolder.open(archiveDisk.get(), identity));
+        this.archive = archiveDisk == null ? null : new Archiver(() -> ArchiveFolder.open(archiveDisk.get(), identity, disk));
     }
 
     /** Makes a data folder for a node of a new cluster. */
@@ -95,10 +95,6 @@ public final class DataFolder implements AutoCloseable {
 
     public List<String> skipMarkers() {
         return SkipMarkers.in(disk);
-    }
-
-    public RecoveryMarkers recoveryMarkers() {
-        return new RecoveryMarkers(disk);
     }
 
     public ForkFiles forkFiles() {
@@ -169,6 +165,11 @@ public final class DataFolder implements AutoCloseable {
     /** Durably marks the folder's state as wrong, so that the next start sets it aside. Any thread may call it. */
     public void condemnAsDiverged() {
         SetAside.DIVERGED.condemn(disk);
+    }
+
+    /** Likewise, for a journal that a recovery has left behind. */
+    public void condemnAsAbandoned() {
+        SetAside.ABANDONED.condemn(disk);
     }
 
     /** Unlocks the folder. Close the journal first. */

@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -11,7 +12,8 @@ import org.shortfall.storage.identities.SegmentFile;
  */
 enum SetAside {
     DAMAGED("its identity file was damaged or gone"),
-    DIVERGED("its state differed from its peers'");
+    DIVERGED("its state differed from its peers'"),
+    ABANDONED("its journal was from before a recovery");
 
     private final String cause;
 
@@ -30,7 +32,7 @@ enum SetAside {
     }
 
     static boolean isCondemned(Disk disk) {
-        return disk.exists(DAMAGED.marker()) || disk.exists(DIVERGED.marker());
+        return Arrays.stream(values()).anyMatch(kind -> disk.exists(kind.marker()));
     }
 
     /** Call at every start, with the folder locked. */

@@ -66,9 +66,9 @@ public final class TagCounter implements Section {
         timeNs = usesEntryTimes ? entryTimeNs : 0;
     }
 
-    public void nextEpoch() {
+    public void nextEpoch(long least) {
         nextInput();
-        epoch++;
+        epoch = Math.max(epoch + 1, least);
     }
 
     public long position() {

@@ -247,7 +247,7 @@ public final class ShardState {
             }
             case DeltaEpoch coded -> apply(sections.priceChain.decode(coded), verdicts);
             case Epoch epoch -> {
-                sections.progress.nextEpoch();
+                sections.progress.nextEpoch(sections.recoveries.leastEpoch());
                 ticks.apply(epoch);
                 sections.sessions.afterEpoch(epoch.timeNs());
                 effects.epoch(tag(), epoch);

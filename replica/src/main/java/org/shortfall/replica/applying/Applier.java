@@ -162,8 +162,14 @@ public final class Applier {
         }
         choosePace(current, nowNs);
         progress.setReadable(
-                isTrusted() && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
+                isTrusted() && knowsOfRecovery(current) && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
+    }
+
+    /** A recovery's first leader commits before the ledger hears of it, and no answer may lack the mark meanwhile. */
+    private boolean knowsOfRecovery(Run current) {
+        long era = sequencer.era();
+        return era == 0 || current.ledger.recoveries().has(era);
     }
 
     /** A replica that answers never waits. Any other lets its snapshot move, and skips no hash that a dispute may need. */

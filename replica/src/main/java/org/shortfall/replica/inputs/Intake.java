@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.shortfall.protocol.Restoration;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Clock;
@@ -148,6 +149,10 @@ public final class Intake {
             activatedInTerm = versions.shared();
             batches.add(
                     new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Activation(activatedInTerm).encode())));
+        }
+        if (!termHasEpoch && sequencer.eraOfTerm() != 0) {
+            // Every term says it again, since the leader that should have may have failed first.
+            batches.add(new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Restoration(sequencer.eraOfTerm()).encode())));
         }
         long inputBytes = 0;
         for (Priority next; (next = nextPriority(inputBytes)) != null; ) {

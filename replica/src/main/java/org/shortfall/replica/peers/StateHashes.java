@@ -126,11 +126,16 @@ public final class StateHashes {
     /** The replica starts again in the same process. One that had diverged has set its files aside. */
     void onStart() {
         if (verdict == Verdict.DIVERGED) {
-            verdict = Verdict.TRUSTED;
-            own().said.clear();
-            own().passed.clear();
+            forgetOwn();
         }
         judge();
+    }
+
+    /** This replica's files are set aside, so what it has said of its state no longer holds. */
+    public void forgetOwn() {
+        verdict = Verdict.TRUSTED;
+        own().said.clear();
+        own().passed.clear();
     }
 
     /** A new ledger starts from the snapshot at this entry, whose hash follows once it has been read. */

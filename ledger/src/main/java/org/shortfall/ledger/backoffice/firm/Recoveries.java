@@ -15,6 +15,9 @@ import org.shortfall.protocol.Restoration;
  * among that, and every answer is marked until an operator has made the loss good. Any thread may read it.
  */
 public final class Recoveries implements Section {
+    /** Far more than a leader can cut. */
+    private static final long EPOCHS_A_SECOND = 10_000;
+
     private final Sections state;
     private final List<Long> ids = new CopyOnWriteArrayList<>();
     private volatile boolean open;
@@ -39,6 +42,11 @@ public final class Recoveries implements Section {
     /** Two states are of one history only if these are the same, or if the earlier one's lead up to the later one's. */
     public List<Long> ids() {
         return List.copyOf(ids);
+    }
+
+    /** Later than any epoch of a history that was lost, so that no tag names two states. */
+    public long leastEpoch() {
+        return ids.isEmpty() ? 0 : ids.getLast() * EPOCHS_A_SECOND;
     }
 
     /** Whether inputs that were lost may still be missing. */
