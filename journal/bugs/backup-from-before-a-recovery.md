@@ -1,0 +1,10 @@
+# A backup from before a recovery answered wrongly, or stopped its peers
+
+- **Found by** a tester of the operator's tools (a model).
+- **Showed as:** the restored node said that an account held 0 for 10,000, fresh. With a longer backup, both healthy nodes stopped. The same tester's lead: an archive
+  mixed the two histories' snapshots.
+- **Cause:** the recovered journal used the lost one's terms again, and a follower starts at its own commit index. An archive's run went on if only the segments' numbers fitted.
+- **Fix:** [eras](../eras.md). A run also ends once it has a later snapshot than the folder's oldest.
+- **Test:** `RecoveryTest` in `consensus`, and `LostHistoryTest.snapshotsThatARecoveryLostAreNotTakenForTheNewJournals`. The first also shows a worse case: after a power cut
+  the backup won the election, and all since the recovery was lost.
+- **Cost:** see the design note. A recovery that 0.4.0 made has no era, so backups from before one must not be used.
