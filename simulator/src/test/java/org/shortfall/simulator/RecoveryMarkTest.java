@@ -23,7 +23,7 @@ class RecoveryMarkTest {
 
     @Test
     void theFirstAnswerIsMarkedAndNoLostTagComesAgain() {
-        simulation.traders.forEach(trader -> trader.trading = false);
+        simulation.traders.forEach(trader -> trader.sites = List.of(b));
         simulation.subscribers.forEach(subscriber -> subscriber.sites = List.of(b));
         simulation.run(500 * MS);
         simulation.network.isolate(c.site);
