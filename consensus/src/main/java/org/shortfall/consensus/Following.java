@@ -1,11 +1,11 @@
 package org.shortfall.consensus;
 
-import org.shortfall.consensus.Message.HistoryReply;
-import org.shortfall.consensus.Message.HistoryQuery;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.FromLeader;
 import org.shortfall.consensus.Message.Heartbeat;
+import org.shortfall.consensus.Message.HistoryQuery;
+import org.shortfall.consensus.Message.HistoryReply;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.SnapshotOffer;
 import org.shortfall.consensus.Message.SnapshotWanted;

@@ -6,9 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.shortfall.consensus.Message.HistoryReply;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Heartbeat;
+import org.shortfall.consensus.Message.HistoryReply;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.SnapshotOffer;
 import org.shortfall.consensus.Message.Vote;
@@ -58,7 +58,9 @@ final class Leadership {
         for (Link link : voter.links()) {
             Progress follower = new Progress(voter, link);
             Vote vote = votes.get(link.peer());
-            if (vote != null && Eras.areOneHistory(vote.logEnd(), voter.standing().term()) && vote.logEnd().compareTo(log.endAt(firstIndex - 1)) <= 0) {
+            if (vote != null
+                    && Eras.areOneHistory(vote.logEnd(), voter.standing().term())
+                    && vote.logEnd().compareTo(log.endAt(firstIndex - 1)) <= 0) {
                 follower.startAfter(vote.commitIndex());
             }
             followers.add(follower);
@@ -99,7 +101,8 @@ final class Leadership {
     }
 
     void onHistoryQuery(int from, LogEnd committed) {
-        voter.link(from).send(new HistoryReply(committed.term() == 0 || log.holds(committed.index(), committed.term())));
+        voter.link(from)
+                .send(new HistoryReply(committed.term() == 0 || log.holds(committed.index(), committed.term())));
     }
 
     void onPeerRestarted(int peer) {

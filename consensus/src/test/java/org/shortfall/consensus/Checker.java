@@ -45,17 +45,23 @@ final class Checker {
     }
 
     void reached(long index, long stateHash) {
-        require(allowsLoss || stateHashes.computeIfAbsent(index, _ -> stateHash) == stateHash, "two states differ at one index");
+        require(
+                allowsLoss || stateHashes.computeIfAbsent(index, _ -> stateHash) == stateHash,
+                "two states differ at one index");
     }
 
     /** A voter says that it has been in every majority. */
     void vouches(long lastIndex) {
-        require(allowsLoss || !trustsVouchers || lastIndex >= commitIndex, "a voter vouches although it lacks a committed entry");
+        require(
+                allowsLoss || !trustsVouchers || lastIndex >= commitIndex,
+                "a voter vouches although it lacks a committed entry");
     }
 
     /** Someone claims that nothing after the index was committed before that time. */
     void claimsCurrent(long atNs, long index) {
-        require(allowsLoss || index >= commitIndexSince.lowerEntry(atNs).getValue(), "a read would miss a committed entry");
+        require(
+                allowsLoss || index >= commitIndexSince.lowerEntry(atNs).getValue(),
+                "a read would miss a committed entry");
     }
 
     long commitIndex() {

@@ -17,7 +17,12 @@ class RecoveryTest {
 
     @ParameterizedTest
     @CsvSource({
-        "0, 10, 60, 1000", "1, 10, 60, 1000", "2, 10, 60, 1000", "0, 100, 5, 1000", "2, 100, 5, 1000", "1, 10, 200, 30"
+        "0, 10, 60, 1000",
+        "1, 10, 60, 1000",
+        "2, 10, 60, 1000",
+        "0, 100, 5, 1000",
+        "2, 100, 5, 1000",
+        "1, 10, 200, 30"
     })
     void itsEntriesAreNeverTakenForAPrefix(int lostTerms, int lost, int since, int entriesPerSnapshot) {
         cluster.entriesPerSnapshot = entriesPerSnapshot;

@@ -10,9 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.shortfall.consensus.DiskState;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
+import org.shortfall.consensus.DiskState;
 import org.shortfall.consensus.MalformedException;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Settings;
@@ -642,7 +642,8 @@ public final class Replica {
         public void onHistoryGivenUp() {
             progress.dropLatest();
             folder.condemnAsAbandoned();
-            environment.rebuild("its journal is from before a recovery, and may hold entries that the recovery gave up");
+            environment.rebuild(
+                    "its journal is from before a recovery, and may hold entries that the recovery gave up");
         }
 
         @Override

@@ -41,10 +41,14 @@ class RecoveryMarkTest {
 
         List<Answer> answers = new ArrayList<>();
         simulation.<NodeStatus>ask(
-                a, "an override", (service, reply) -> service.query(new Query.Attest("ann", "lost"), Gate.CONFIRMED, reply));
+                a,
+                "an override",
+                (service, reply) -> service.query(new Query.Attest("ann", "lost"), Gate.CONFIRMED, reply));
         for (int step = 0; step < 2000; step++) {
             c.call(service -> service.query(
-                    new Query.Export(), Gate.CONFIRMED, Reply.of(all -> answers.add(all.answers().getFirst()), _ -> {})));
+                    new Query.Export(),
+                    Gate.CONFIRMED,
+                    Reply.of(all -> answers.add(all.answers().getFirst()), _ -> {})));
             simulation.run(MS);
         }
         assertThat(answers).isNotEmpty().allSatisfy(answer -> {

@@ -32,7 +32,8 @@ final class ArchiveFolder {
         runs.forEach(PendingFile::deleteLeftovers);
         if (!runs.isEmpty() && isAhead(runs.getLast(), folder)) {
             // The folder's own snapshots may pass the run's before it has anything to archive.
-            try (PendingFile file = new PendingFile(new ArchiveRun(disk, runs.getLast().number() + 1), BEGUN)) {
+            try (PendingFile file =
+                    new PendingFile(new ArchiveRun(disk, runs.getLast().number() + 1), BEGUN)) {
                 file.publish();
             }
         }
@@ -59,7 +60,8 @@ final class ArchiveFolder {
         List<SnapshotFile> archived = SnapshotFile.list(run);
         List<SnapshotFile> own = SnapshotFile.list(folder);
         return !archived.isEmpty()
-                && (own.isEmpty() || archived.getLast().id().index() > own.getFirst().id().index());
+                && (own.isEmpty()
+                        || archived.getLast().id().index() > own.getFirst().id().index());
     }
 
     /** Copies a data folder's oldest segment. */

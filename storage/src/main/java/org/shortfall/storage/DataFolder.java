@@ -46,7 +46,8 @@ public final class DataFolder implements AutoCloseable {
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
         Supplier<Disk> archiveDisk = options.archive();
-        this.archive = archiveDisk == null ? null : new Archiver(() -> ArchiveFolder.open(archiveDisk.get(), identity, disk));
+        this.archive =
+                archiveDisk == null ? null : new Archiver(() -> ArchiveFolder.open(archiveDisk.get(), identity, disk));
     }
 
     /** Makes a data folder for a node of a new cluster. */

@@ -161,8 +161,10 @@ public final class Applier {
             current.ledger.prepare(() -> ledgers.whenIndexIsDurable(() -> current.prepared = true));
         }
         choosePace(current, nowNs);
-        progress.setReadable(
-                isTrusted() && knowsOfRecovery(current) && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
+        progress.setReadable(isTrusted()
+                && knowsOfRecovery(current)
+                && !current.catchingUp
+                && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
     }
 

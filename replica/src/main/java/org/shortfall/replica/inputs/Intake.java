@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.shortfall.protocol.Restoration;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Clock;
@@ -18,6 +17,7 @@ import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.InputBatch;
+import org.shortfall.protocol.Restoration;
 import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.peers.MemberVersions;
 
@@ -152,7 +152,8 @@ public final class Intake {
         }
         if (!termHasEpoch && sequencer.eraOfTerm() != 0) {
             // Every term says it again, since the leader that should have may have failed first.
-            batches.add(new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Restoration(sequencer.eraOfTerm()).encode())));
+            batches.add(new InputBatch(
+                    InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Restoration(sequencer.eraOfTerm()).encode())));
         }
         long inputBytes = 0;
         for (Priority next; (next = nextPriority(inputBytes)) != null; ) {

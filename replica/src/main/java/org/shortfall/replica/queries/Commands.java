@@ -1,8 +1,8 @@
 package org.shortfall.replica.queries;
 
 import java.util.concurrent.TimeUnit;
-import org.shortfall.model.Clock;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.model.Clock;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
