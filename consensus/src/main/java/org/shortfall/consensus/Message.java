@@ -64,7 +64,7 @@ sealed interface Message {
     /** A follower whose log is from before a recovery asks whether the leader has its last committed entry. See {@link Eras}. */
     record HistoryQuery(LogEnd committed) implements Message {}
 
-    /** @param shared the leader's log holds that entry. False also if it no longer reaches so far back */
+    /** Says whether the leader's log holds that entry. It does not if it no longer reaches so far back. */
     record HistoryReply(boolean shared) implements FromLeader {}
 
     /**
