@@ -6,4 +6,4 @@
 - **Fix:** a token may name its feeds. A new token's tick for an instrument of another feed than its message's is passed over, unless it names that feed too.
 - **Test:** `ScopeTest.aFeedsTokenPricesOnlyItsInstruments`.
 - **Tried and dropped:** refusing the whole message, which would stop a feed whenever one of its instruments is given to another.
-- **Cost:** a look-up by name for each tick of such a token. `--feeds '*'` spares it.
+- **Cost:** see [what followed](passed-over-tick-silently-stale.md).

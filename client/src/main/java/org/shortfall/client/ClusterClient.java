@@ -14,6 +14,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Scope;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
@@ -192,9 +193,10 @@ final class ClusterClient implements ShortfallClient {
 
     @Override
     public CompletableFuture<FeedOutcome> publish(
-            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {
+            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks, Scope callers) {
         RawFeedMessage message = new RawFeedMessage(
-                FeedMessage.whole(feed, sequence, image, watermarkNs, FeedMessage.Ticks.NONE),
+                FeedMessage.whole(feed, sequence, image, watermarkNs, FeedMessage.Ticks.NONE)
+                        .within(callers),
                 TickColumns.sealed(ticks));
         CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
         inputs.admitAsOne(ticks.size(), Gathered.into(outcome), handler -> message.send(dispatcher.routers(), handler));

@@ -92,7 +92,15 @@ record RawFeedMessage(FeedMessage header, TickColumns ticks) {
                 Arrays.copyOfRange(ticks.prices, from, to),
                 Arrays.copyOfRange(ticks.timesNs, from, to));
         return new FeedMessage(
-                header.feed(), header.sequence(), header.image(), part, last, header.watermarkNs(), columns);
+                header.feed(),
+                header.sequence(),
+                header.image(),
+                part,
+                last,
+                header.watermarkNs(),
+                columns,
+                false,
+                header.scope());
     }
 
     /** A refusal explains the gaps that follow it. */

@@ -14,6 +14,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
+import org.shortfall.model.Scope;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.FeedOutcome;
@@ -181,8 +182,14 @@ public interface ShortfallClient extends AutoCloseable {
     FeedPublisher feed(String name, Duration flushInterval, Clock sourceClock);
 
     /** Passes one message to the home site, for a feed that numbers its own messages and sends its own images. */
+    default CompletableFuture<FeedOutcome> publish(
+            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {
+        return publish(feed, sequence, image, watermarkNs, ticks, Scope.EVERYTHING);
+    }
+
+    /** The same for a caller with a narrower scope than this client's token, which must name every feed. */
     CompletableFuture<FeedOutcome> publish(
-            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks);
+            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks, Scope callers);
 
     /** Asks one shard, such as {@code cluster().shardOf(account)}, at whichever site is in use. */
     <R> CompletableFuture<Seen<R>> query(int shard, Query<R> query, Consistency consistency);

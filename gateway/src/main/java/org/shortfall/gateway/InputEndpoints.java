@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
@@ -252,16 +251,13 @@ record InputEndpoints(
         String feed = message.name("feed", Instrument.MAIN_FEED);
         Holder holder = call.holder();
         require(holder.refusalOfFeed(feed));
-        Predicate<Tick> isOwn = tick -> holder.mayPrice(tick.instrument(), feed);
-        boolean areAllOwn = !holder.isBoundToFeeds() || body.ticks().stream().allMatch(isOwn);
         return ownSite.publish(
                         feed,
                         message.whole("sequence"),
                         message.flag("image"),
                         message.timeNs("time"),
-                        areAllOwn
-                                ? body.ticks()
-                                : body.ticks().stream().filter(isOwn).toList())
+                        body.ticks(),
+                        holder.scope())
                 .thenApply(outcome -> replyTo(outcome, after));
     }
 

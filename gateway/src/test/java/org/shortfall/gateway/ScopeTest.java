@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,39 @@ class ScopeTest {
                     .join();
         }
         assertThat(equityOnceItLeaves("10101.00")).isEqualTo("10102.00");
+    }
+
+    @Test
+    void aFeedIsAskedForAnImageWhenItIsGivenAnInstrumentWhoseTickWasPassedOver() throws Exception {
+        cluster.save("/v1/instruments", "[{'instrument':'ASH','kind':'stock','price':'100','feed':'manual'}]");
+        String secret = issue("{'name':'spare','roles':['prices']}");
+        post(secret, "/v1/prices", message("spare", 1, "ASH", 80)).ok();
+        post(secret, "/v1/prices", message("spare", 2, "ASH", 81)).ok();
+        cluster.save("/v1/instruments", "[{'instrument':'ASH','feed':'spare'}]");
+        AtomicInteger sequence = new AtomicInteger(2);
+        HttpCluster.await(() -> post(secret, "/v1/prices", message("spare", sequence.incrementAndGet(), "NONE", 1))
+                .text()
+                .contains("send an image"));
+    }
+
+    @Test
+    void aHeldTickIsJudgedWhenItsInstrumentIsDefined() throws Exception {
+        post(issue("{'name':'own','roles':['prices'],'feeds':['own']}"), "/v1/prices", message("own", 1, "YEW", 101))
+                .ok();
+        post(issue("{'name':'else','roles':['prices'],'feeds':['else']}"), "/v1/prices", message("else", 1, "YEW", 70))
+                .ok();
+        cluster.save("/v1/instruments", "[{'instrument':'YEW','kind':'stock','price':'100','feed':'own'}]");
+        cluster.save("/v1/accounts", "[{'account':'C'}]");
+        cluster.save("/v1/positions", "[{'account':'C','instrument':'YEW','quantity':1}]");
+        HttpCluster.await(
+                () -> !cluster.read("/v1/accounts/C").get("equity").asText().equals("100.00"));
+        assertThat(cluster.read("/v1/accounts/C").get("equity").asText()).isEqualTo("101.00");
+    }
+
+    /** The first is an image. */
+    private static String message(String feed, int sequence, String instrument, int price) {
+        return "{'feed':'%s','sequence':%d,'image':%b,'time':'%4$s','ticks':[{'instrument':'%5$s','price':'%6$d','time':'%4$s'}]}"
+                .formatted(feed, sequence, sequence == 1, Instant.now(), instrument, price);
     }
 
     @Test

@@ -28,10 +28,6 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
         return !scope.sources().isEmpty() && !scope.sources().contains("*");
     }
 
-    public boolean isBoundToFeeds() {
-        return !scope.feeds().contains("*");
-    }
-
     public Grant.@Nullable Refusal refusalOf(List<? extends Input> inputs) {
         return inputs.stream()
                 .map(this::refusalOf)
@@ -75,12 +71,6 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
 
     public Grant.@Nullable Refusal refusalOfFeed(String feed) {
         return scope.feeds().isEmpty() || scope.namesFeed(feed) ? null : lacks("feed", feed);
-    }
-
-    /** A tick that fails this is passed over. Refusing its message would stop a feed whenever an instrument moves to another. */
-    public boolean mayPrice(String instrument, String inFeed) {
-        String feed = feedOf.apply(instrument);
-        return feed == null || feed.equals(inFeed) || scope.namesFeed(feed);
     }
 
     /** The input with the token's name after that of its operator, if it has one. An operator's name is only the sender's word. */

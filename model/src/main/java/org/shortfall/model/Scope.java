@@ -24,7 +24,11 @@ public record Scope(List<String> sources, List<String> feeds) {
         return matches(sources, source);
     }
 
-    boolean namesFeed(String feed) {
+    public boolean namesEveryFeed() {
+        return feeds.contains("*");
+    }
+
+    public boolean namesFeed(String feed) {
         return matches(feeds, feed);
     }
 

@@ -100,6 +100,11 @@ final class FeedInstruments {
         return aliased == UNDEFINED ? ids.getValue(name) : aliased;
     }
 
+    int idOf(Ticks ticks, int row) {
+        int ref = ticks.ref(row);
+        return ref >= 0 ? ref : id(ticks.literal(ref));
+    }
+
     boolean isDefined(int id) {
         return id != UNDEFINED && assignments.feedOf(id) != FeedAssignments.NO_FEED;
     }

@@ -2,21 +2,22 @@ package org.shortfall.prices;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Limits;
-import org.shortfall.model.Tick;
+import org.shortfall.prices.HeldTicks.Held;
+import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
 
 /** Checks this site's feed messages and passes on the ticks of defined instruments. */
@@ -29,26 +30,6 @@ final class FeedIntake {
     /** A feed that no instrument names is dropped once it has been silent for this long. */
     static final long UNUSED_FEED_NS = 600 * Durations.SECOND;
 
-    /** @param feeds those that have named the instrument */
-    private record HeldTick(long price, long timeNs, List<String> feeds) {
-        HeldTick merge(HeldTick other) {
-            // Of one feed's two ticks with the same time, the second is a correction.
-            boolean isCorrected = timeNs == other.timeNs && !other.feeds.isEmpty() && feeds.containsAll(other.feeds);
-            HeldTick later = !isCorrected && Tick.supersedes(timeNs, price, other.timeNs, other.price) ? this : other;
-            List<String> all = feeds.containsAll(other.feeds)
-                    ? feeds
-                    : Stream.concat(feeds.stream(), other.feeds.stream()).toList();
-            return new HeldTick(later.price, later.timeNs, all);
-        }
-
-        HeldTick without(String feed) {
-            return new HeldTick(
-                    price,
-                    timeNs,
-                    feeds.stream().filter(each -> !each.equals(feed)).toList());
-        }
-    }
-
     private final FeedInstruments catalogue;
     private final MarkTable table;
     private final Watermarks journaled;
@@ -57,9 +38,8 @@ final class FeedIntake {
     private final Timekeeper time;
     private final Map<String, LocalFeed> feeds = new TreeMap<>();
     private final MessageParts unfinished = new MessageParts();
-
-    /** By name, or by id where the shard has a name for the instrument but no terms yet. */
-    private final Map<Object, HeldTick> held = new HashMap<>();
+    private final HeldTicks held = new HeldTicks();
+    private final Disputes disputes;
 
     FeedIntake(
             FeedInstruments catalogue,
@@ -67,7 +47,9 @@ final class FeedIntake {
             Watermarks journaled,
             Consumer<Arrival> arrivals,
             MentionTracker mentions,
-            Timekeeper time) {
+            Timekeeper time,
+            Disputes disputes) {
+        this.disputes = disputes;
         this.mentions = mentions;
         this.catalogue = catalogue;
         this.table = table;
@@ -80,7 +62,7 @@ final class FeedIntake {
     FeedOutcome take(FeedMessage message, long nowNs) {
         List<FeedMessage> parts = unfinished.add(message);
         for (FeedMessage part : parts.size() > 1 ? parts : List.<FeedMessage>of()) {
-            if (faultIn(part, catalogue.resolve(part.ticks()), nowNs) != null) {
+            if (faultIn(part, withinReach(part, _ -> {}), nowNs) != null) {
                 return takePart(part, nowNs);
             }
         }
@@ -96,7 +78,8 @@ final class FeedIntake {
             dropUnusedFeeds(nowNs);
         }
         LocalFeed feed = feeds.getOrDefault(message.feed(), new LocalFeed());
-        Ticks ticks = catalogue.resolve(message.ticks());
+        BitSet passedOver = new BitSet();
+        Ticks ticks = withinReach(message, passedOver::set);
         String fault = faultIn(message, ticks, nowNs);
         if (fault != null) {
             feed.refused++;
@@ -111,21 +94,51 @@ final class FeedIntake {
         }
         if (order == LocalFeed.Order.REPEAT) {
             // An image may have dropped its instruments since, so it names none.
-            return pass(ticks, feed, List.of());
+            return pass(ticks, feed, List.of(), Reach.of(message));
         }
         feeds.put(message.feed(), feed);
         if (message.image() && message.part() == 0) {
             mentions.forgetFeed(message.feed());
-            held.replaceAll((_, tick) -> tick.feeds.contains(message.feed()) ? tick.without(message.feed()) : tick);
+            held.forgetMentionsBy(message.feed());
         }
+        // An image from before what the site has heard already corrects nothing.
+        boolean isOld = message.image() && !message.conflated() && message.watermarkNs() < feed.watermarkNs();
         feed.advance(message, nowNs);
+        passedOver.stream().forEach(id -> passOver(message.feed(), id));
         time.feedReached(message.watermarkNs(), nowNs);
-        // A publisher that conflates has dated its own corrections, but knows nothing from before its start.
-        boolean isDated = message.conflated() && !message.image();
         return pass(
-                isDated ? ticks : withCorrectionsDated(ticks, feed, message.image() && !isBehindTheJournal(message)),
+                isOld ? ticks : withCorrectionsDated(message, ticks, feed.latest, nowNs),
                 feed,
-                List.of(message.feed()));
+                List.of(message.feed()),
+                Reach.of(message));
+    }
+
+    /** Refusing the whole message instead would stop a feed whenever one of its instruments moved to another. */
+    private Ticks withinReach(FeedMessage message, IntConsumer passedOver) {
+        Ticks ticks = catalogue.resolve(message.ticks());
+        BitSet rows = Reach.of(message).beyond(ticks, catalogue);
+        if (rows.isEmpty()) {
+            return ticks;
+        }
+        rows.stream().forEach(row -> passedOver.accept(catalogue.idOf(ticks, row)));
+        rows.flip(0, ticks.size());
+        return ticks.only(rows);
+    }
+
+    private void passOver(String name, int id) {
+        LocalFeed feed = feeds.get(name);
+        if (feed != null) {
+            feed.passedOver.set(id);
+            mentions.unname(name, id);
+        }
+    }
+
+    /** An instrument has moved to this feed, whose latest tick of it may have been passed over. */
+    void moved(int id, String name) {
+        LocalFeed feed = feeds.get(name);
+        if (feed != null && feed.passedOver.get(id)) {
+            feed.retract();
+        }
     }
 
     /** A late copy's image may have the very price that the journal's corrects. */
@@ -134,27 +147,64 @@ final class FeedIntake {
         return bit == null || journaled.covers(bit, message.watermarkNs() + 1);
     }
 
-    private Ticks withCorrectionsDated(Ticks ticks, LocalFeed feed, boolean mayCorrectTheJournal) {
-        int[] refs = new int[ticks.size()];
-        long[] prices = new long[refs.length];
-        long[] timesNs = new long[refs.length];
-        for (int row = 0; row < refs.length; row++) {
-            int id = idOf(ticks, row);
-            refs[row] = ticks.ref(row);
-            prices[row] = ticks.price(row);
-            timesNs[row] = catalogue.isDefined(id) && catalogue.admits(id, prices[row])
-                    ? feed.latest.date(id, prices[row], ticks.timeNs(row), mayCorrectTheJournal ? table : null)
-                    : ticks.timeNs(row);
+    /** A publisher that conflates has dated its own corrections, but knows nothing from before its start. */
+    private Ticks withCorrectionsDated(FeedMessage message, Ticks ticks, FeedTicks latest, long nowNs) {
+        boolean isLatest = message.conflated() || message.image();
+        boolean mayCorrectTheJournal = isLatest && !isBehindTheJournal(message);
+        Map<Integer, Integer> disputedRows = new TreeMap<>();
+        long[] timesNs = new long[ticks.size()];
+        for (int row = 0; row < timesNs.length; row++) {
+            int id = catalogue.idOf(ticks, row);
+            long price = ticks.price(row);
+            timesNs[row] = ticks.timeNs(row);
+            if (!catalogue.isDefined(id) || !catalogue.admits(id, price)) {
+                continue;
+            }
+            boolean isFirstWord = message.image() ? latest.timeNs(id) < timesNs[row] : !latest.knows(id);
+            if (mayCorrectTheJournal && isFirstWord && Corrections.mayDate(timesNs[row], table.journaledTimeNs(id))) {
+                if (price == table.journaledPrice(id)) {
+                    latest.follow(id, timesNs[row], table);
+                } else if (table.isJournaled(id, price, timesNs[row])) {
+                    disputedRows.put(id, row);
+                }
+            }
+            timesNs[row] = latest.date(id, price, timesNs[row], isLatest);
         }
-        return new Ticks(refs, ticks.literals(), prices, timesNs);
+        if (!disputedRows.isEmpty()) {
+            Marks.Builder disputed = new Marks.Builder(disputedRows.size());
+            disputedRows.forEach((id, row) -> disputed.add(id, ticks.price(row), ticks.timeNs(row)));
+            disputes.raise(message.feed(), disputed.build(), nowNs);
+        }
+        return ticks.withTimes(timesNs);
+    }
+
+    /** Passes on, as corrections, the disputed ticks that no peer takes for old. */
+    void settleDisputes(long nowNs) {
+        for (Disputes.Dispute dispute : disputes.takeSettled(nowNs)) {
+            LocalFeed feed = feeds.get(dispute.question().feed());
+            Marks ticks = dispute.question().ticks();
+            for (int row = 0; feed != null && row < ticks.size(); row++) {
+                int id = ticks.instrument(row);
+                long sourceNs = ticks.timeNs(row);
+                // The feed may have said more meanwhile.
+                long price = feed.latest.price(id);
+                if (Corrections.mayDate(sourceNs, feed.latest.timeNs(id))
+                        && Corrections.mayDate(sourceNs, table.journaledTimeNs(id))
+                        && table.isJournaled(id, price, feed.latest.timeNs(id))
+                        && !(dispute.outdated().get(id) && price == ticks.price(row))) {
+                    feed.latest.follow(id, sourceNs, table);
+                    passOne(id, price, feed.latest.date(id, price, sourceNs, true), List.of());
+                }
+            }
+        }
     }
 
     /**
      * Passes on a newly defined instrument's held tick, ahead of any watermark for its feed's new set of instruments.
      */
     void defined(int id, String name) {
-        release(id, held.remove(name));
-        release(id, held.remove(id));
+        release(id, name);
+        release(id, id);
         for (LocalFeed feed : feeds.values()) {
             if (feed.droppedATick) {
                 feed.retract();
@@ -168,7 +218,7 @@ final class FeedIntake {
      */
     void named(int spelling, String name, int id, boolean moved) {
         if (catalogue.isDefined(id)) {
-            release(id, held.remove(spelling));
+            release(id, spelling);
             defined(id, name);
         }
         if (moved) {
@@ -185,7 +235,7 @@ final class FeedIntake {
 
     /** Marks dated after the limit may have hidden any feed's later ticks. */
     void undatedAfter(long limitNs) {
-        held.values().removeIf(tick -> tick.timeNs > limitNs);
+        held.dropAfter(limitNs);
         feeds.values().forEach(LocalFeed::retract);
     }
 
@@ -195,7 +245,7 @@ final class FeedIntake {
         catalogue.feeds().forEach((name, bit) -> {
             LocalFeed feed = feeds.get(name);
             Watermark watermark = feed == null ? null : feed.watermark(bit, catalogue.assignments.digest(bit));
-            if (watermark != null) {
+            if (watermark != null && !disputes.isOpenOn(name)) {
                 watermarks.add(watermark);
             }
         });
@@ -251,7 +301,7 @@ final class FeedIntake {
         if (ticks.price(row) > 0) {
             return false;
         }
-        int id = idOf(ticks, row);
+        int id = catalogue.idOf(ticks, row);
         return catalogue.isDefined(id) && !catalogue.admits(id, ticks.price(row));
     }
 
@@ -268,13 +318,8 @@ final class FeedIntake {
         return catalogue.isDefined(ref) ? "the tick for " + catalogue.name(ref) : "a tick";
     }
 
-    private int idOf(Ticks ticks, int row) {
-        int ref = ticks.ref(row);
-        return ref >= 0 ? ref : catalogue.id(ticks.literal(ref));
-    }
-
     /** @param sender the feed's name, or none if the ticks name no instrument */
-    private FeedOutcome pass(Ticks ticks, LocalFeed feed, List<String> sender) {
+    private FeedOutcome pass(Ticks ticks, LocalFeed feed, List<String> sender, Reach reach) {
         if (areAllPossible(ticks)
                 && ((!sender.isEmpty() && passRoutine(ticks, sender.getFirst())) || passDefined(ticks, sender))) {
             feed.ticks += ticks.size();
@@ -288,18 +333,18 @@ final class FeedIntake {
                 feed.refused++;
                 refusedRow = row;
                 for (String name : sender) {
-                    mentions.refused(name, idOf(ticks, row), ticks.timeNs(row));
+                    mentions.refused(name, catalogue.idOf(ticks, row), ticks.timeNs(row));
                 }
                 continue;
             }
             feed.ticks++;
-            int id = idOf(ticks, row);
+            int id = catalogue.idOf(ticks, row);
             if (catalogue.isDefined(id)) {
                 ids[row] = id;
                 defined.set(row);
             } else {
                 Object key = id == FeedInstruments.UNDEFINED ? ticks.literal(ticks.ref(row)) : Integer.valueOf(id);
-                hold(key, new HeldTick(ticks.price(row), ticks.timeNs(row), sender), feed);
+                feed.droppedATick |= !held.hold(key, new Held(ticks.price(row), ticks.timeNs(row), sender, reach));
             }
         }
         passDefined(ticks.withInstruments(ids, List.of()).only(defined), sender);
@@ -347,30 +392,25 @@ final class FeedIntake {
         return true;
     }
 
-    private void hold(Object key, HeldTick tick, LocalFeed feed) {
-        if (held.size() < MAX_HELD_TICKS || held.containsKey(key)) {
-            held.merge(key, tick, HeldTick::merge);
-        } else {
-            feed.droppedATick = true;
-        }
+    private void passOne(int id, long price, long timeNs, List<String> senders) {
+        passDefined(new Ticks(new int[] {id}, List.of(), new long[] {price}, new long[] {timeNs}), senders);
     }
 
-    private void release(int id, @Nullable HeldTick tick) {
-        if (tick == null) {
-            return;
-        }
-        if (catalogue.admits(id, tick.price)) {
-            tick.feeds.stream()
-                    .map(feeds::get)
-                    .filter(Objects::nonNull)
-                    .forEach(feed -> feed.latest.date(id, tick.price, tick.timeNs, null));
-            passDefined(
-                    new Ticks(new int[] {id}, List.of(), new long[] {tick.price}, new long[] {tick.timeNs}),
-                    tick.feeds);
-        } else {
-            // The held tick is invalid under the instrument's terms, and it has replaced the valid ticks that came
-            // before it. Those are lost, so no feed's watermark can be vouched for.
-            feeds.values().forEach(LocalFeed::retract);
+    private void release(int id, Object key) {
+        for (Held tick : held.take(key)) {
+            if (!tick.reach().includes(catalogue.assignments.name(catalogue.assignments.feedOf(id)))) {
+                tick.feeds().forEach(feed -> passOver(feed, id));
+            } else if (catalogue.admits(id, tick.price())) {
+                tick.feeds().stream()
+                        .map(feeds::get)
+                        .filter(Objects::nonNull)
+                        .forEach(feed -> feed.latest.date(id, tick.price(), tick.timeNs(), false));
+                passOne(id, tick.price(), tick.timeNs(), tick.feeds());
+            } else {
+                // The held tick is invalid under the instrument's terms, and it has replaced the valid ticks that came
+                // before it. Those are lost, so no feed's watermark can be vouched for.
+                feeds.values().forEach(LocalFeed::retract);
+            }
         }
     }
 }

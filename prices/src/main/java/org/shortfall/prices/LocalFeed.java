@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -23,6 +24,9 @@ final class LocalFeed {
 
     /** A tick for an undefined instrument found no room since the last image. */
     boolean droppedATick;
+
+    /** Other feeds' instruments that the sender was not allowed to price, since the last image began. */
+    final BitSet passedOver = new BitSet();
 
     final FeedTicks latest = new FeedTicks();
 
@@ -70,6 +74,7 @@ final class LocalFeed {
         messageWatermarkNs = message.watermarkNs();
         if (inImage && part == 0) {
             droppedATick = false;
+            passedOver.clear();
         }
         // A watermark that stands still keeps its first stamp, or a frozen feed would look alive.
         if (message.last() && message.watermarkNs() > watermarkNs) {

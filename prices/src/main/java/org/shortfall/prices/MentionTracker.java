@@ -83,9 +83,14 @@ final class MentionTracker {
     /** The feed says that the price has changed, and not to what. So it no longer vouches for the instrument here. */
     void refused(String feed, int id, long timeNs) {
         refusedNs.computeIfAbsent(feed, _ -> new HashMap<>()).merge(id, timeNs, Math::max);
+        unname(feed, id);
+    }
+
+    /** This site lacks the feed's latest tick of the instrument. */
+    void unname(String feed, int id) {
+        changed |= namedBy(feed).get(id);
         namedBy(feed).clear(id);
         routineByFeed.computeIfAbsent(feed, _ -> new BitSet()).clear(id);
-        changed = true;
     }
 
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */

@@ -19,6 +19,8 @@ sealed interface PeerMessage {
     int OFFER = 7;
     int WANTED = 8;
     int OMITTED = 12;
+    int DISPUTED = 13;
+    int OUTDATED = 14;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
@@ -59,6 +61,12 @@ sealed interface PeerMessage {
         }
     }
 
+    /** Ticks that the sender would take for corrections of the journal's, although it has not seen the feed change them. */
+    record Disputed(long number, String feed, Marks ticks) implements PeerMessage {}
+
+    /** The reply to {@link Disputed}: the instruments whose ticks are older than the sender's own. */
+    record Outdated(long number, BitSet instruments) implements PeerMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -82,6 +90,9 @@ sealed interface PeerMessage {
             case Offer offer -> Watermark.writeAll(offer.watermarks, 0, 0, out.u8(OFFER));
             case Wanted wanted -> out.u8(WANTED).i64(wanted.feeds);
             case Omitted omitted -> out.u8(OMITTED).i64(omitted.liveFeeds).bytes(omitted.instruments.toByteArray());
+            case Disputed disputed ->
+                disputed.ticks.writeTo(out.u8(DISPUTED).i64(disputed.number).string(disputed.feed));
+            case Outdated outdated -> out.u8(OUTDATED).i64(outdated.number).bytes(outdated.instruments.toByteArray());
             case Resend resend -> out.u8(RESEND).varint(resend.number);
         }
         return out.toArray();
@@ -105,6 +116,8 @@ sealed interface PeerMessage {
             case OFFER -> new Offer(Watermark.readAll(0, 0, in));
             case WANTED -> new Wanted(in.i64());
             case OMITTED -> new Omitted(in.i64(), BitSet.valueOf(in.bytes()));
+            case DISPUTED -> new Disputed(in.i64(), in.string(), Marks.read(in));
+            case OUTDATED -> new Outdated(in.i64(), BitSet.valueOf(in.bytes()));
             case RESEND -> new Resend(in.varint());
             default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
         };

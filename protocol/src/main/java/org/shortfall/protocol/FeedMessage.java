@@ -1,11 +1,13 @@
 package org.shortfall.protocol;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Scope;
 
 /**
  * A feed's message to one site, or one part of a long one. The parts share a header, and the watermark counts with the
@@ -16,6 +18,7 @@ import org.shortfall.model.Limits;
  * @param part counts from 0
  * @param watermarkNs with this message the site has everything that the feed published up to this source time
  * @param conflated it merges ticks that the sender took one at a time, so a bad one is refused alone
+ * @param scope names the other feeds whose instruments the sender may price
  */
 public record FeedMessage(
         String feed,
@@ -25,11 +28,25 @@ public record FeedMessage(
         boolean last,
         long watermarkNs,
         Ticks ticks,
-        boolean conflated) {
+        boolean conflated,
+        Scope scope) {
     public FeedMessage {
         Limits.name("feed", feed);
         Limits.sequence(sequence);
         Limits.whole("a feed message's time", watermarkNs, 0, Long.MAX_VALUE);
+    }
+
+    /** From a sender that may price any instrument. */
+    public FeedMessage(
+            String feed,
+            long sequence,
+            boolean image,
+            int part,
+            boolean last,
+            long watermarkNs,
+            Ticks ticks,
+            boolean conflated) {
+        this(feed, sequence, image, part, last, watermarkNs, ticks, conflated, Scope.EVERYTHING);
     }
 
     /** A part that is taken or refused whole. */
@@ -46,13 +63,29 @@ public record FeedMessage(
     /** The same message with its instruments named by another table. The prices and times are shared. */
     public FeedMessage withInstruments(int[] refs, List<String> literals) {
         return new FeedMessage(
-                feed, sequence, image, part, last, watermarkNs, ticks.withInstruments(refs, literals), conflated);
+                feed,
+                sequence,
+                image,
+                part,
+                last,
+                watermarkNs,
+                ticks.withInstruments(refs, literals),
+                conflated,
+                scope);
+    }
+
+    public FeedMessage within(Scope senders) {
+        return new FeedMessage(feed, sequence, image, part, last, watermarkNs, ticks, conflated, senders);
     }
 
     public void writeTo(ByteWriter out) {
         out.string(feed).varint(sequence).bool(image).varint(part).bool(last).i64(watermarkNs);
         ticks.writeTo(out);
         out.bool(conflated);
+        // A sender with no scope keeps the layout that older nodes and clients have.
+        if (!scope.namesEveryFeed()) {
+            out.bytes(Smile.encode(new Scope(List.of(), scope.feeds())));
+        }
     }
 
     public static FeedMessage read(ByteReader in) {
@@ -64,7 +97,8 @@ public record FeedMessage(
                 in.bool(),
                 in.i64(),
                 Ticks.read(in),
-                in.bool());
+                in.bool(),
+                in.remaining() == 0 ? Scope.EVERYTHING : Smile.decode(in.bytes(), Scope.class));
     }
 
     /** Ticks in columns, in any order. A ref of 0 or more is an id in a table of names; {@code ~ref} indexes the literals. */
@@ -129,6 +163,11 @@ public record FeedMessage(
         /** The same ticks with their instruments named by another table. The prices and times are shared. */
         public Ticks withInstruments(int[] newRefs, List<String> newLiterals) {
             return new Ticks(newRefs, newLiterals, prices, timesNs, extremes);
+        }
+
+        /** The same ticks at these times. Takes over the array. */
+        public Ticks withTimes(long[] newTimesNs) {
+            return Arrays.equals(newTimesNs, timesNs) ? this : new Ticks(refs, literals, prices, newTimesNs);
         }
 
         /** These rows alone. */

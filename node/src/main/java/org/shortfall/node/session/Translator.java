@@ -2,7 +2,6 @@ package org.shortfall.node.session;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,27 +151,9 @@ final class Translator {
         return body;
     }
 
+    /** A gateway's own token may do anything, so its message brings the scope of its caller's. */
     FeedMessage translate(FeedMessage message, Holder holder) {
-        return translate(holder.isBoundToFeeds() ? withoutOthersTicks(message, holder) : message);
-    }
-
-    private FeedMessage withoutOthersTicks(FeedMessage message, Holder holder) {
-        FeedMessage.Ticks ticks = message.ticks();
-        Table table = tables.get(NameSpace.INSTRUMENT.index());
-        BitSet own = new BitSet();
-        for (int row = 0; row < ticks.size(); row++) {
-            int ref = ticks.ref(row);
-            own.set(row, holder.mayPrice(ref < 0 ? ticks.literal(ref) : table.name(ref), message.feed()));
-        }
-        return new FeedMessage(
-                message.feed(),
-                message.sequence(),
-                message.image(),
-                message.part(),
-                message.last(),
-                message.watermarkNs(),
-                ticks.only(own),
-                message.conflated());
+        return translate(holder.scope().namesEveryFeed() ? message : message.within(holder.scope()));
     }
 
     private FeedMessage translate(FeedMessage message) {

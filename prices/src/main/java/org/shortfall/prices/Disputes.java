@@ -1,0 +1,95 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.prices.PeerMessage.Disputed;
+import org.shortfall.prices.PeerMessage.Outdated;
+import org.shortfall.protocol.Marks;
+
+/**
+ * A site's first word of a tick may have another price than the journal's for the same time. That is a correction which the
+ * site has missed, or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
+ * journal/bugs/first-image-undoes-correction.md has the reasons.
+ */
+final class Disputes {
+    private static final long BETWEEN_ASKINGS_NS = 25 * Durations.MS;
+
+    /** A peer that has not answered in this time is taken to be dark. */
+    private static final long PATIENCE_NS = 6 * BETWEEN_ASKINGS_NS;
+
+    /** @param outdated the instruments whose ticks some peer takes for old */
+    record Dispute(Disputed question, long sinceNs, BitSet unheard, BitSet outdated) {}
+
+    private final PriceDesk.Options options;
+    private final PriceDesk.Output output;
+    private final List<Dispute> open = new ArrayList<>();
+    private long nextNumber;
+    private long askedAtNs;
+
+    Disputes(PriceDesk.Options options, PriceDesk.Output output) {
+        this.options = options;
+        this.output = output;
+        // An answer to this node's last process must not fit a question of this one.
+        nextNumber = options.bootId();
+    }
+
+    void raise(String feed, Marks ticks, long nowNs) {
+        BitSet peers = new BitSet();
+        peers.set(0, options.members());
+        peers.clear(options.self());
+        open.add(new Dispute(new Disputed(nextNumber++, feed, ticks), nowNs, peers, new BitSet()));
+        ask(open.getLast(), nowNs);
+    }
+
+    /** The site can't vouch for such a feed yet. */
+    boolean isOpenOn(String feed) {
+        return !open.isEmpty()
+                && open.stream().anyMatch(each -> each.question.feed().equals(feed));
+    }
+
+    /** A dead copy knows only what it has seen. A live one would also have had a correction that came since. */
+    void answer(int peer, Disputed question, @Nullable LocalFeed feed, long nowNs) {
+        Marks ticks = question.ticks();
+        BitSet outdated = new BitSet();
+        for (int row = 0; feed != null && row < ticks.size(); row++) {
+            int id = ticks.instrument(row);
+            if (feed.latest.hasReplaced(id, ticks.price(row), ticks.timeNs(row))
+                    || (feed.isLive(nowNs) && feed.latest.mayHaveMissed(id, ticks.price(row), ticks.timeNs(row)))) {
+                outdated.set(id);
+            }
+        }
+        output.send(peer, new Outdated(question.number(), outdated).encode());
+    }
+
+    void heard(int peer, Outdated answer) {
+        for (Dispute each : open) {
+            if (each.question.number() == answer.number()) {
+                each.unheard.clear(peer);
+                each.outdated.or(answer.instruments());
+            }
+        }
+    }
+
+    /** Removes the disputes that need no more answers, and asks again about the others. */
+    List<Dispute> takeSettled(long nowNs) {
+        if (open.isEmpty()) {
+            return List.of();
+        }
+        Predicate<Dispute> isSettled = each -> each.unheard.isEmpty() || nowNs - each.sinceNs >= PATIENCE_NS;
+        List<Dispute> settled = open.stream().filter(isSettled).toList();
+        open.removeIf(isSettled);
+        if (nowNs - askedAtNs >= BETWEEN_ASKINGS_NS) {
+            open.forEach(each -> ask(each, nowNs));
+        }
+        return settled;
+    }
+
+    private void ask(Dispute dispute, long nowNs) {
+        askedAtNs = nowNs;
+        byte[] message = dispute.question.encode();
+        dispute.unheard.stream().forEach(peer -> output.send(peer, message));
+    }
+}

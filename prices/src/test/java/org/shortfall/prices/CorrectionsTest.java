@@ -1,0 +1,141 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.prices.Durations.MS;
+import static org.shortfall.prices.FakeShard.A;
+import static org.shortfall.prices.FakeShard.B;
+import static org.shortfall.prices.FakeShard.C;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedMessage.Ticks;
+
+/** Several prices for one time, when a publisher or a node has restarted between them. Only the sites A and C have the feed. */
+class CorrectionsTest {
+    private final FakeShard shard = new FakeShard(7);
+    private final long[] sequences = new long[3];
+    private final BitSet live = new BitSet();
+    private long timeNs;
+
+    @BeforeEach
+    void startAFeed() {
+        shard.define(0, FakeFeed.stock("ELM", "main"), 0);
+        shard.time.runMs(50);
+        timeNs = shard.time.nowNs;
+        send(A, true, false, Ticks.NONE);
+        send(C, true, false, Ticks.NONE);
+        shard.time.every(2 * MS, () -> live.stream().forEach(site -> send(site, false, false, Ticks.NONE)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 80, 1", "90, 95, 0", ", 80, 0", ", 95, 0"})
+    void aRestartedPublishersCorrectionStands(Long inImage, long price, long datedLaterNs) {
+        publish(A, false, tick(100, 0));
+        publish(A, false, tick(90, 1));
+        publish(A, true, inImage == null ? Ticks.NONE : tick(inImage, 0));
+        publish(A, false, tick(price, datedLaterNs));
+        assertThat(mark()).isEqualTo(price);
+    }
+
+    @Test
+    void soDoesItIfItsNodeHasRestartedToo() {
+        publish(C, false, tick(100, 0));
+        publish(C, false, tick(90, 1));
+        restart(C, Ticks.NONE);
+        publish(C, false, tick(80, 0));
+        assertThat(mark()).isEqualTo(80);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, false", "110, false", "90, true", "110, true"})
+    void aCopyThatLostTheCorrectionDoesNotUndoIt(long price, boolean hasWitnessRestarted) {
+        tickAt(100, C, A);
+        tickAt(price, A);
+        if (hasWitnessRestarted) {
+            restart(A, tick(price, 0));
+        }
+        int epochs = shard.epochs().size();
+        restart(C, tick(100, 0));
+        send(C, true, false, tick(100, 0));
+        shard.time.runMs(400);
+        assertThat(mark()).isEqualTo(price);
+        assertThat(shard.epochs().stream().skip(epochs))
+                .allMatch(epoch -> IntStream.range(0, epoch.marks().size())
+                        .allMatch(row -> epoch.marks().price(row) == price));
+        assertThat(shard.site(C).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    void norIfTheOtherSiteHadOnlyTheCorrectionFromItsPublisher() {
+        publish(C, false, tick(100, 0));
+        publish(A, false, tick(90, 1));
+        restart(C, tick(100, 0));
+        assertThat(mark()).isEqualTo(90);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCorrectionThatOnlyAnImageBringsStands(boolean isAPeerDark) {
+        tickAt(100, A, C);
+        tickAt(90, A, C);
+        shard.site(B).dark = isAPeerDark;
+        restart(C, tick(80, 0));
+        assertThat(mark()).isEqualTo(80);
+    }
+
+    @Test
+    void theSiteDoesNotVouchForItsFeedUntilItKnows() {
+        tickAt(100, C);
+        live.clear();
+        shard.site(B).dark = true;
+        shard.restart(shard.site(C));
+        shard.time.runMs(1_000);
+        send(C, true, false, tick(80, 0));
+        for (int ms = 0; ms < 400; ms++, shard.time.runMs(1)) {
+            assertThat(mark() == 80 || shard.site(A).holdersAgeMs(0) > 250).isTrue();
+        }
+        assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    private void restart(int site, Ticks image) {
+        live.clear(site);
+        shard.restart(shard.site(site));
+        shard.time.runMs(1_000);
+        send(site, true, false, image);
+        shard.time.runMs(400);
+    }
+
+    private void tickAt(long price, int... sites) {
+        for (int site : sites) {
+            send(site, false, false, tick(price, 0));
+        }
+        shard.time.runMs(300);
+    }
+
+    private void publish(int site, boolean isImage, Ticks ticks) {
+        send(site, isImage, true, ticks);
+        shard.time.runMs(300);
+    }
+
+    private void send(int site, boolean isImage, boolean isConflated, Ticks ticks) {
+        live.set(site);
+        shard.site(site)
+                .publish(new FeedMessage(
+                        "main", ++sequences[site], isImage, 0, true, shard.time.nowNs, ticks, isConflated));
+    }
+
+    private Ticks tick(long price, long laterNs) {
+        return new Ticks(new int[] {0}, List.of(), new long[] {price}, new long[] {timeNs + laterNs});
+    }
+
+    private long mark() {
+        return shard.site(A).marks.get(0).price();
+    }
+}
