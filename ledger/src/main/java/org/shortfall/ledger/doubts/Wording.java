@@ -77,6 +77,7 @@ public enum Wording {
     ADJUSTED_AS("an adjustment was sent for %s, which was no longer its name by then: send it under the new name"),
     TRADED_AS("%s was by then another contract's symbol: reconcile the account, and dismiss this"),
     QUOTED_AS("its mark came under %s, which was by then another contract's symbol: price it, then confirm it"),
+    QUOTE_WENT_ASTRAY("a price under %s reached the contract that had that symbol before: price it, then confirm it"),
     QUOTED_AT_RENAMING("its mark may be that of another owner of the name %s: its next price ends this, or confirm it"),
     DELIVERED_ON_OLD_TERMS("it was exercised or assigned on its old terms: reconcile the account, and dismiss this"),
     DELIVERED_ON_LOST_CONTRACTS(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.shortfall.margin.engine.Book;
 
 /** Asks an account's worker which of its waiting deliveries are for contracts that it holds. It changes nothing. */
@@ -12,8 +13,17 @@ public record HoldingClaims(List<Claim> claims) implements Effect {
     /** In place of an era, for a delivery that is dated after all of its option's splits. */
     public static final int PRESENT = -1;
 
-    /** One waiting delivery. Its era is the split that it is dated before, or {@link #PRESENT}. */
-    public record Claim(long position, int option, int era, BigDecimal contracts) {}
+    /**
+     * One waiting delivery. Its era is the split that it is dated before, or {@link #PRESENT}.
+     *
+     * @param tradedSince what the account's later trades in that era have added, which it may do without
+     */
+    public record Claim(long position, int option, int era, BigDecimal contracts, BigDecimal tradedSince) {
+        boolean isMetBy(BigDecimal held) {
+            return Stream.of(held, held.subtract(tradedSince))
+                    .anyMatch(each -> each.subtract(contracts).signum() != -contracts.signum());
+        }
+    }
 
     /**
      * Returns the positions of the claims that are met. An option's are met oldest first, and none passes one that is not met. So two
@@ -32,9 +42,7 @@ public record HoldingClaims(List<Claim> claims) implements Effect {
                                 : book.history().heldBeforeSplit(account, claim.option, claim.era));
             }
             BigDecimal left = unclaimed.remove(claim.option);
-            if (left != null
-                    && claim.era == oldest.getOrDefault(claim.option, claim).era
-                    && left.subtract(claim.contracts).signum() != -claim.contracts.signum()) {
+            if (left != null && claim.era == oldest.getOrDefault(claim.option, claim).era && claim.isMetBy(left)) {
                 held.add(claim.position);
                 unclaimed.put(claim.option, left.subtract(claim.contracts));
             }

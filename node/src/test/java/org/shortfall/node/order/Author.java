@@ -91,6 +91,12 @@ final class Author {
                 happen(then -> then.trade(account, "", id, number(quantity), cost));
             }
         });
+        if (positions(account).isEmpty()) {
+            // An account that opens with nothing but a debit is rightly flagged, so this one has paid it off.
+            balances(account)
+                    .forEach((currency, amount) -> happen(then -> then.account(account)
+                            .credit(currency, amount.min(ZERO).negate())));
+        }
         Map<String, BigDecimal> cash = balances(account);
         send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
         if (!positions(account).isEmpty()) {

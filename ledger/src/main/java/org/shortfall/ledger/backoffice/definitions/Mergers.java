@@ -77,6 +77,8 @@ record Mergers(Sections state) {
                 survivor,
                 Reason.Cause.UNSURE_MERGER,
                 Phrase.of(why, state.names.instruments().name(held)));
-        state.doubts.tieAllWhoHaveHeld(held, new Tie(survivor, Reason.Cause.UNSURE_MERGER));
+        Tie tie = new Tie(survivor, Reason.Cause.UNSURE_MERGER);
+        state.doubts.tieAllWhoHaveHeld(held, tie);
+        state.instruments.optionsOn(held).forEach(option -> state.doubts.tieAllWhoHaveHeld(option, tie));
     }
 }

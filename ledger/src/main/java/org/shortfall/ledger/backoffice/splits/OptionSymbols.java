@@ -67,6 +67,7 @@ public record OptionSymbols(Sections state, Effects effects) {
             int spelling = names().spellings().intern(successor);
             state.met.add(Need.instrument(names().meaning(spelling)));
             if (names().meaning(spelling) != option) {
+                doubtIfQuoteWentAstray(option, successor, effectiveNs);
                 names().setMeaning(spelling, option);
                 effects.named(spelling, successor, option);
                 if (hasSpans) {
@@ -118,6 +119,18 @@ public record OptionSymbols(Sections state, Effects effects) {
         doubtTradesAs(option, old, since);
         if (state.instruments.latestTick(option).timeNs() >= effectiveNs) {
             state.doubts.raiseOnInstrument(option, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.QUOTED_AS, old));
+        }
+    }
+
+    /** A quote that reached the name's last owner since the effective time was for this option, which therefore lacks it. */
+    private void doubtIfQuoteWentAstray(int option, String name, long effectiveNs) {
+        int former = names().idAt(name, effectiveNs - 1);
+        if (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                && former != option
+                && state.instruments.isListed(former)
+                && state.doubts.isOnInstrument(former, Reason.Cause.LATE_SPLIT)
+                && state.instruments.latestTick(former).timeNs() >= effectiveNs) {
+            state.doubts.raiseOnInstrument(option, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.QUOTE_WENT_ASTRAY, name));
         }
     }
 

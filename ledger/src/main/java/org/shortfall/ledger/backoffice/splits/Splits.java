@@ -258,8 +258,9 @@ public final class Splits {
 
     /** Whether this is an option whose stock has split since that time, before the option was defined. */
     public boolean missedOneSince(int option, long timeNs) {
-        SplitHistory history =
-                instruments.isOption(option) ? adjustments.of(stockOf(option)).splits() : null;
+        SplitHistory history = instruments.isOption(option)
+                ? adjustments.of(stockAt(option, timeNs)).splits()
+                : null;
         if (history == null || history.eraAt(timeNs) == history.presentEra()) {
             return false;
         } else if (!state.versions.has(RuleChange.NAMES_HAVE_SPANS)) {
@@ -396,6 +397,20 @@ public final class Splits {
         addIfOpen.accept(stock);
         instruments.forEachOptionOn(stock, addIfOpen);
         return family;
+    }
+
+    /** Before a merger, an option was on the target. */
+    private int stockAt(int option, long timeNs) {
+        String name = adjustments
+                .of(option)
+                .termsAt(timeNs, instruments.given(option))
+                .underlying();
+        int then = name == null ? Names.UNKNOWN : state.names.instruments().idAt(name, timeNs);
+        return state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                        && instruments.isListed(then)
+                        && state.names.instruments().survivor(then) == stockOf(option)
+                ? then
+                : stockOf(option);
     }
 
     private int stockOf(int instrument) {
