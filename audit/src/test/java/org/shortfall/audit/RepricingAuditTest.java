@@ -23,7 +23,7 @@ import org.shortfall.protocol.Records;
 import org.shortfall.storage.StorageOptions;
 
 class RepricingAuditTest {
-    /** The model asks 1,120.48 at the opening marks, and 1,181.66 with the stock at 98 and the put at 5, by SciPy. */
+    /** The model asks 1,120.48 at the opening marks, 1,119.73 with the put at 4.01, and 1,181.66 with the stock at 98 and the put at 5. */
     @Test
     void aRepricingIsAMoveOfPricesAndASuppliedVectorAChangeOfTerms(@TempDir Path data) {
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
@@ -34,7 +34,7 @@ class RepricingAuditTest {
                             Instrument.option("PUT", Kind.PUT, 4 * ONE, "ACME", 100 * ONE),
                             new Account("A", Method.PORTFOLIO, BigDecimal.ZERO),
                             new OpeningPosition("A", "", "PUT", -1),
-                            new Tick("PUT", 4 * ONE, 1),
+                            new Tick("PUT", 4 * ONE + ONE / 100, 1),
                             new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, 20 * ONE), 100 * ONE))));
             files.snapshot();
             files.commit(new Records(
@@ -46,8 +46,8 @@ class RepricingAuditTest {
         }
         Audit audit = Audit.of(data, null);
 
-        assertThat(byPricesAndTerms(audit.why("A", 4, 5))).containsExactly(0.0, 0.0);
-        assertThat(byPricesAndTerms(audit.why("A", 5, 6))).containsExactly(0.0, 879.52);
+        assertThat(byPricesAndTerms(audit.why("A", 4, 5))).containsExactly(-0.75, 0.0);
+        assertThat(byPricesAndTerms(audit.why("A", 5, 6))).containsExactly(0.0, 880.27);
         assertThat(byPricesAndTerms(audit.why("A", 6, 8))).containsExactly(-818.34, 0.0);
         assertThat(byPricesAndTerms(audit.why("A", 8, 9))).containsExactly(818.34, 0.0);
         assertThat(byPricesAndTerms(audit.why("A", 4, 8))).containsExactly(61.18, 0.0);

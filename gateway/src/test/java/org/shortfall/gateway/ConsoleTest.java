@@ -487,9 +487,8 @@ class ConsoleTest {
     @Test
     @Order(Integer.MAX_VALUE - 1)
     void fortyThousandInShortfallDrawOnlyTheRowsInViewAndOneOutOfViewRisesByItself() throws Exception {
-        cluster.saveMany("/v1/accounts", 1, 40_000, "{'account':'many-%d'}");
-        cluster.saveMany(
-                "/v1/cash", 1, 40_000, "{'source':'many','sequence':%1$d,'account':'many-%1$d','amount':'-%1$d'}");
+        post("accounts", rows(40_000, "{'account':'many-%d'}"));
+        post("cash", rows(40_000, "{'source':'many','sequence':%1$d,'account':'many-%1$d','amount':'-%1$d'}"));
         watch("many-");
         browser.await(
                 NAMES, names -> names.startsWith("many-40000", "many-39999").hasSizeLessThan(50));

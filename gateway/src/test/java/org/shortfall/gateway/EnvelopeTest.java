@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -26,6 +27,9 @@ class EnvelopeTest {
 
     /** A stream has its own order, and the others read no replicated state. */
     private static final Set<String> NO_ENVELOPE = Set.of("/v1/shortfalls/stream", "/v1/status", "/metrics");
+
+    /** Where a reply has its tags, unless it is an answer or has a list of them. */
+    private static final Map<String, List<String>> TAGS = Map.of("/v1/accounts/{account}/activity", List.of("/from", "/to"), "/v1/accounts/{account}/why", List.of("/from", "/to"), "/v1/accounts/{account}/what-if", List.of("/actual"), "/v1/instruments", List.of("/tag"));
 
     private int lastNumber;
 
@@ -62,7 +66,9 @@ class EnvelopeTest {
                             .as(route.path())
                             .contains("out_of_touch");
                     assertThat(reply.get("partial_shards")).as(route.path()).hasToString("[1]");
-                    assertThat(reply.findValues("epoch")).as(route.path()).isNotEmpty();
+                    for (String tag : TAGS.getOrDefault(route.path(), List.of(reply.has("tags") ? "/tags/0" : ""))) {
+assertThat(reply.at(tag).has("position") && reply.at(tag).has("epoch")).as(route.path() + tag).isTrue();
+}
                 }
                 cluster.get("a1", "/v1/accounts/NEW?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/accounts/NEW/detail?" + query).isError(503, "out of touch");
@@ -100,8 +106,10 @@ class EnvelopeTest {
             assertThat(whole.at("/doubts/0/holder_count").asInt()).isEqualTo(2);
             assertThat(whole.get("total").asInt()).isEqualTo(6);
 
-            // The old position of a shard that an input does not go to is brought up to date, or else kept.
+            // The old position of a shard that an input does not go to is brought up to date, or else marked.
             long latest = position(cluster.save("/v1/fills", fills(small, "OAK", 1, "100", 1)), 2);
+            assertThat(Token.parse(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)).get("token").asText()))
+                    .matches(token -> token.isUnconfirmed(2) || token.position(2) >= latest);
             HttpCluster.await(() ->
                     position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2) >= latest);
 

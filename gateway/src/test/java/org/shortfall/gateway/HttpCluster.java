@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.shortfall.cluster.Access;
@@ -101,20 +100,6 @@ final class HttpCluster implements AutoCloseable {
     /** Sends the rows again after a 503, as every caller must. */
     JsonNode save(String path, String body) throws Exception {
         return patiently(() -> post("a1", path, body)).ok();
-    }
-
-    /**
-     * Saves a row for each number, a thousand to a call. A node gives a call 4 s, and on a busy machine one of tens of thousands of rows never
-     * ends in time, however often it is sent.
-     */
-    void saveMany(String path, int first, int count, String row) throws Exception {
-        for (int from = first; from < first + count; from += 1000) {
-            save(
-                    path,
-                    IntStream.range(from, Math.min(first + count, from + 1000))
-                            .mapToObj(row::formatted)
-                            .collect(Collectors.joining(",", "[", "]")));
-        }
     }
 
     JsonNode read(String path) throws Exception {

@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,7 +90,8 @@ class StreamTest {
             try (Events slow = new Events(cluster, "a1", "");
                     Events fast = new Events(cluster, "a1", "")) {
                 assertThat(fast.nextNews().data().get("accounts")).hasSize(accounts);
-                cluster.save("/v1/cash", "[{'account':'A7','source':'gift','sequence':0,'amount':'500'}]");
+                cluster.post("a1", "/v1/cash", "[{'account':'A7','source':'gift','sequence':0,'amount':'500'}]")
+                        .ok();
                 assertThat(fast.nextNews().type()).isEqualTo("leave");
                 for (long start = System.nanoTime(); HttpReply.msSince(start) < EventSubscriber.MAX_LAG_MS + 1000; ) {
                     assertThat(fast.next().type()).isEqualTo("heartbeat");
@@ -102,13 +105,24 @@ class StreamTest {
     }
 
     private static void openAccounts(HttpCluster cluster, int count) throws Exception {
-        cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'100'}]");
-        cluster.saveMany("/v1/accounts", 0, count, "{'account':'A%d'}");
-        cluster.saveMany("/v1/positions", 0, count, "{'account':'A%d','instrument':'ACME','quantity':1}");
-        cluster.saveMany("/v1/cash", 0, count, "{'account':'A%1$d','source':'loans','sequence':%1$d,'amount':'-50'}");
+        cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'100'}]")
+                .ok();
+        cluster.post("a1", "/v1/accounts", rows(count, "{'account':'A%d'}")).ok();
+        cluster.post("a1", "/v1/positions", rows(count, "{'account':'A%d','instrument':'ACME','quantity':1}"))
+                .ok();
+        cluster.post(
+                        "a1",
+                        "/v1/cash",
+                        rows(count, "{'account':'A%1$d','source':'loans','sequence':%1$d,'amount':'-50'}"))
+                .ok();
     }
 
     private static void mark(HttpCluster cluster, int price) throws Exception {
-        cluster.save("/v1/marks", "[{'instrument':'ACME','price':'" + price + "'}]");
+        cluster.post("a1", "/v1/marks", "[{'instrument':'ACME','price':'" + price + "'}]")
+                .ok();
+    }
+
+    private static String rows(int count, String pattern) {
+        return IntStream.range(0, count).mapToObj(pattern::formatted).collect(Collectors.joining(",", "[", "]"));
     }
 }

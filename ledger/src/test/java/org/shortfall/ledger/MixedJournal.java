@@ -68,6 +68,7 @@ public final class MixedJournal {
     private final boolean hasFractions;
     private final int breadth;
     private final List<Body> bodies = new ArrayList<>();
+    private final MarksSoFar marksSoFar = new MarksSoFar();
     private final List<Fill> fills = new ArrayList<>();
     private final List<Input> records = new ArrayList<>();
 
@@ -223,7 +224,7 @@ public final class MixedJournal {
         String option = anyOf(changesKinds ? INSTRUMENTS : List.of("CALL", "PUT"));
         List<Long> gains =
                 Stream.generate(() -> signed(price())).limit(Scenarios.POINTS).toList();
-        return new Scenarios(option, gains, Math.abs(gains.getFirst()));
+        return new Scenarios(option, gains, marksSoFar.underlyingOf(option, bodies));
     }
 
     private Fill fill() {

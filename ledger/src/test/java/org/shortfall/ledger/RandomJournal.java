@@ -4,9 +4,7 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,9 +38,7 @@ public final class RandomJournal {
 
     private final Random random;
     private final List<Item> items = new ArrayList<>();
-
-    /** Of the epochs so far. A vector that is for one of these will often stand. */
-    private final Map<String, Long> lastPrices = new HashMap<>();
+    private final MarksSoFar marksSoFar = new MarksSoFar();
 
     private RandomJournal(long seed) {
         random = new Random(seed);
@@ -88,7 +84,7 @@ public final class RandomJournal {
                     .limit(Scenarios.POINTS)
                     .toList();
             String option = pick(List.of("CALL", "PUT"));
-            return new Scenarios(option, gains, lastPrices.getOrDefault(option.equals("CALL") ? "ACME" : "BETA", 0L));
+            return new Scenarios(option, gains, marksSoFar.underlyingOf(option, items.stream().map(Item::body).toList()));
         } else if (draw < 70) {
             return new Tick(pick(INSTRUMENTS), price(), timeNs());
         } else if (draw < 85) {
@@ -139,9 +135,7 @@ public final class RandomJournal {
         Marks.Builder marks = new Marks.Builder(8);
         for (int id = 0; id <= INSTRUMENTS.size(); id++) {
             if (random.nextBoolean()) {
-                long price = price();
-                marks.add(id, price, timeNs());
-                lastPrices.put(id < INSTRUMENTS.size() ? INSTRUMENTS.get(id) : "", Math.max(0, price));
+                marks.add(id, price(), timeNs());
             }
         }
         return Epoch.of(timeNs(), marks.build());

@@ -11,6 +11,11 @@ import static org.shortfall.model.SessionProgress.State.OPENING;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.shortfall.ledger.doubts.AccountDoubts;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Input;
+import org.shortfall.protocol.service.Query;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +114,38 @@ class SessionsTest {
         moved.vouch();
         assertThat(gapsAt(110)).isEmpty();
         assertThat(gapsAt(111)).containsExactly("V");
+    }
+
+    @Test
+    void aLogoutLeavesNoFlagEvenIfARenewalIsLate() {
+        gapsAt(101);
+        first.report(LOGGED_OUT, nowS);
+        first.serial -= 2;
+        first.reportMadeAt(100, LOGGED_ON, 100L);
+        assertThat(gapsAt(102)).isEmpty();
+        assertThat(gapsAt(1000)).isEmpty();
+    }
+
+    @Test
+    void oneAccountCanBeClearedOfAGapThatOthersKeep() {
+        desk.send(account("B"));
+        assertThat(gapsAt(105)).containsExactly("V");
+        OpenDoubts open = desk.rig.await(done -> desk.rig.ledger.doubts(new Query.Doubts(10, 10, "B"), 0, done));
+        desk.send(new Dismissal("B", open.list(List.of()).items().getFirst().position(), "ann", "reconciled"));
+        assertThat(gapsAt(106)).containsExactly("V");
+        assertThat(desk.rig.margin("B").incomplete()).isFalse();
+    }
+
+    @Test
+    void theFlagsEndOnMoreAccountsThanDoubtsAreKeptFor() {
+        List<Account> many = IntStream.range(0, AccountDoubts.MOST_OPEN + 1000).mapToObj(i -> account("N" + i)).toList();
+        for (int from = 0; from < many.size(); from += 100) {
+            desk.rig.apply(many.subList(from, from + 100).toArray(Input[]::new));
+        }
+        assertThat(gapsAt(105)).containsExactly("V");
+        assertThat(desk.rig.margin(many.getLast().account()).incomplete()).isTrue();
+        new Link("b1").continuing(first).vouch();
+        assertThat(desk.rig.margin(many.getLast().account()).incomplete()).isFalse();
     }
 
     @Test

@@ -8,7 +8,6 @@ import static org.shortfall.simulator.Timeline.US;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,9 +169,7 @@ class FlowControlTest {
                     .as("fills that went to the leader")
                     .isNotEmpty()
                     .allMatch(sequence -> sequence >= saved);
-            // After a lost message the new fills that were on their way are sent again, and rightly journaled twice.
-            int sentAgain = forwarded.size() - Set.copyOf(forwarded).size();
-            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L + sentAgain);
+            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L);
         });
     }
 

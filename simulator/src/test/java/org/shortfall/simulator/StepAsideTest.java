@@ -6,7 +6,10 @@ import static org.shortfall.simulator.TextIdentitiesTest.files;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.peers.Topic;
@@ -77,8 +80,9 @@ class StepAsideTest {
         });
     }
 
-    @Test
-    void aNodeThatWaitsForAFileWhichItsPeersHaveDroppedTakesALaterSnapshot() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatWaitsForAFileWhichItsPeersHaveDroppedTakesALaterSnapshot(boolean restarts) {
         play(2, s -> {
             DropCopy venue = TextIdentitiesTest.start(s);
             venue.settle();
@@ -88,8 +92,8 @@ class StepAsideTest {
             s.c.kill();
             s.c.disk.delete(lost);
             // Its index hears nothing, while its log keeps up.
-            s.c.indexHungUntilNs = s.simulation.timeline.nowNs() + 15 * SECOND;
-            s.c.maxLogBytes = 256 << 20;
+            s.c.indexHungUntilNs = restarts ? Long.MAX_VALUE / 2 : s.simulation.timeline.nowNs() + 15 * SECOND;
+            s.c.maxLogBytes = restarts ? s.c.maxLogBytes : 256 << 20;
             s.c.maxRetainedBytes = s.c.maxLogBytes;
             s.c.historyHasHoles = true;
             s.c.start();
@@ -101,7 +105,8 @@ class StepAsideTest {
             s.simulation.await("the files to go", () -> !s.a.disk.exists(lost) && !s.b.disk.exists(lost));
             venue.sending = false;
             assertThat(s.simulation.timeline.nowNs()).isLessThan(s.c.indexHungUntilNs);
-            s.simulation.await("its disk", () -> s.simulation.timeline.nowNs() > s.c.indexHungUntilNs);
+            if (restarts) { s.restart(s.c, () -> s.c.indexHungUntilNs = 0); } else {
+s.simulation.await("its disk", () -> s.simulation.timeline.nowNs() > s.c.indexHungUntilNs); }
 
             s.simulation.await("it to serve", s.c::isServing);
         });
@@ -177,6 +182,44 @@ class StepAsideTest {
 
             assertThat(s.judge.answers())
                     .allMatch(answer -> answer.tag().timeNs() < Timeline.START_WALL_NS + 3600 * SECOND);
+        });
+    }
+
+    @Test
+    void oneWrongClockDatesNothingInTenColdStarts() {
+        play(s -> {
+            s.a.clockErrorNs = 86_400 * SECOND;
+            for (int start = 0; start < 10; start++) {
+                List.of(s.a, s.b, s.c).forEach(Machine::losePower);
+                s.a.start();
+                s.b.start();
+                s.run(500 + 7L * start);
+                s.c.start();
+                s.run(600);
+            }
+
+            assertThat(s.judge.answers())
+                    .allMatch(answer -> answer.tag().timeNs() < Timeline.START_WALL_NS + 3600 * SECOND);
+        });
+    }
+
+    @Test
+    void anIdleLeaderThatIsShortOfRoomTakesASnapshot() {
+        Scenario.playAtFullSize(s -> {
+            s.run(1000);
+            Venue venue = new Venue(1, s.a, s.simulation.timeline).send(3_200_000, 200);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 3_200_000);
+            haltPrices(s);
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            s.run(5000);
+            assertThat(s.counter(s.a, "snapshots")).isZero();
+            long entries = s.counter(s.a, "entries");
+
+            s.a.disk.setCapacityBytes(s.a.disk.usedBytes() + (280 << 20));
+            s.a.drive(replica -> replica.room().disk().review());
+            s.run(1000);
+            assertThat(s.counter(s.a, "entries")).isEqualTo(entries);
+            assertThat(s.counter(s.a, "snapshots")).isOne();
         });
     }
 
