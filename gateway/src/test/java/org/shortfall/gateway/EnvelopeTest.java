@@ -29,7 +29,15 @@ class EnvelopeTest {
     private static final Set<String> NO_ENVELOPE = Set.of("/v1/shortfalls/stream", "/v1/status", "/metrics");
 
     /** Where a reply has its tags, unless it is an answer or has a list of them. */
-    private static final Map<String, List<String>> TAGS = Map.of("/v1/accounts/{account}/activity", List.of("/from", "/to"), "/v1/accounts/{account}/why", List.of("/from", "/to"), "/v1/accounts/{account}/what-if", List.of("/actual"), "/v1/instruments", List.of("/tag"));
+    private static final Map<String, List<String>> TAGS = Map.of(
+            "/v1/accounts/{account}/activity",
+            List.of("/from", "/to"),
+            "/v1/accounts/{account}/why",
+            List.of("/from", "/to"),
+            "/v1/accounts/{account}/what-if",
+            List.of("/actual"),
+            "/v1/instruments",
+            List.of("/tag"));
 
     private int lastNumber;
 
@@ -67,8 +75,11 @@ class EnvelopeTest {
                             .contains("out_of_touch");
                     assertThat(reply.get("partial_shards")).as(route.path()).hasToString("[1]");
                     for (String tag : TAGS.getOrDefault(route.path(), List.of(reply.has("tags") ? "/tags/0" : ""))) {
-assertThat(reply.at(tag).has("position") && reply.at(tag).has("epoch")).as(route.path() + tag).isTrue();
-}
+                        assertThat(reply.at(tag).has("position")
+                                        && reply.at(tag).has("epoch"))
+                                .as(route.path() + tag)
+                                .isTrue();
+                    }
                 }
                 cluster.get("a1", "/v1/accounts/NEW?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/accounts/NEW/detail?" + query).isError(503, "out of touch");
@@ -108,7 +119,9 @@ assertThat(reply.at(tag).has("position") && reply.at(tag).has("epoch")).as(route
 
             // The old position of a shard that an input does not go to is brought up to date, or else marked.
             long latest = position(cluster.save("/v1/fills", fills(small, "OAK", 1, "100", 1)), 2);
-            assertThat(Token.parse(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)).get("token").asText()))
+            assertThat(Token.parse(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1))
+                            .get("token")
+                            .asText()))
                     .matches(token -> token.isUnconfirmed(2) || token.position(2) >= latest);
             HttpCluster.await(() ->
                     position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2) >= latest);

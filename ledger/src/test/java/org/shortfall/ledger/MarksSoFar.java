@@ -21,7 +21,8 @@ final class MarksSoFar {
         try {
             MarkedTerms listing = copy.market().listing(id);
             return listing.terms().kind().isOption()
-                    ? Math.abs(copy.market().listing(listing.terms().underlying()).mark())
+                    ? Math.abs(
+                            copy.market().listing(listing.terms().underlying()).mark())
                     : 0;
         } catch (IllegalArgumentException notDefined) {
             return 0;

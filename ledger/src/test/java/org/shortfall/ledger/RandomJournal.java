@@ -84,7 +84,11 @@ public final class RandomJournal {
                     .limit(Scenarios.POINTS)
                     .toList();
             String option = pick(List.of("CALL", "PUT"));
-            return new Scenarios(option, gains, marksSoFar.underlyingOf(option, items.stream().map(Item::body).toList()));
+            return new Scenarios(
+                    option,
+                    gains,
+                    marksSoFar.underlyingOf(
+                            option, items.stream().map(Item::body).toList()));
         } else if (draw < 70) {
             return new Tick(pick(INSTRUMENTS), price(), timeNs());
         } else if (draw < 85) {

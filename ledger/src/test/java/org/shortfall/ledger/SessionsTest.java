@@ -11,23 +11,23 @@ import static org.shortfall.model.SessionProgress.State.OPENING;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.shortfall.ledger.doubts.AccountDoubts;
-import org.shortfall.model.Dismissal;
-import org.shortfall.model.Input;
-import org.shortfall.protocol.service.Query;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.model.Account;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SourceGap;
+import org.shortfall.protocol.service.Query;
 
 /** Session V has caught up at a1 at second 100. Account A has never traded. */
 class SessionsTest {
@@ -138,7 +138,9 @@ class SessionsTest {
 
     @Test
     void theFlagsEndOnMoreAccountsThanDoubtsAreKeptFor() {
-        List<Account> many = IntStream.range(0, AccountDoubts.MOST_OPEN + 1000).mapToObj(i -> account("N" + i)).toList();
+        List<Account> many = IntStream.range(0, AccountDoubts.MOST_OPEN + 1000)
+                .mapToObj(i -> account("N" + i))
+                .toList();
         for (int from = 0; from < many.size(); from += 100) {
             desk.rig.apply(many.subList(from, from + 100).toArray(Input[]::new));
         }

@@ -105,8 +105,11 @@ class StepAsideTest {
             s.simulation.await("the files to go", () -> !s.a.disk.exists(lost) && !s.b.disk.exists(lost));
             venue.sending = false;
             assertThat(s.simulation.timeline.nowNs()).isLessThan(s.c.indexHungUntilNs);
-            if (restarts) { s.restart(s.c, () -> s.c.indexHungUntilNs = 0); } else {
-s.simulation.await("its disk", () -> s.simulation.timeline.nowNs() > s.c.indexHungUntilNs); }
+            if (restarts) {
+                s.restart(s.c, () -> s.c.indexHungUntilNs = 0);
+            } else {
+                s.simulation.await("its disk", () -> s.simulation.timeline.nowNs() > s.c.indexHungUntilNs);
+            }
 
             s.simulation.await("it to serve", s.c::isServing);
         });

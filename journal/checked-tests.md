@@ -1,0 +1,85 @@
+# Changed tests, checked
+
+A test that fails may be replaced only by one as strict. These verdicts on the changes since 0.4.0 are by a model that wrote none of them.
+It read each changed or deleted line of the older tests, and ran those that it restored.
+
+## Looser, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `LongCallTest` | Its call of 60,000 rows could end in 503, and its fill was sent until it passed | As in 0.4.0, with the newer check that the last account did not exist at the fill's position. See below |
+| `StreamTest`, `ConsoleTest` | After failures, their large calls were cut to 1,000 rows and sent again on 503 | As in 0.4.0 |
+| `FlowControlTest` | The bound of 2,000 positions grew with whatever was sent again, so a storm of resends would pass | The old bound, which holds at 1,238, beside the newer check of what goes to the leader |
+| `EnvelopeTest` | Any `epoch` anywhere in a reply passed for its tag. An acknowledgement's token was checked only by waiting for a good one | Each route has its tag in a stated place. The first token must be current or marked |
+| `RepricingAuditTest` | Its first tick no longer moved the price, so it asserted that nothing changes nothing | The tick of a cent is back. The new figure is from a separate Black-Scholes calculation |
+| `MixedJournal`, `RandomJournal` | Vectors were for a random or an old price, and seldom stood | They are for the underlying's mark. See the counts below |
+| `SilentSessionTest` | It was rightly pinned to version 4, but three cases had no twin under version 5 | `SessionsTest` has them: a late renewal after a Logout, clearing one account, and over 100,000 accounts |
+| `StepAsideTest` | Three workloads were replaced, with no reason on record | Old and new both run |
+
+How often an option had a supplied vector that stood, after each body of 60 journals:
+
+| | 0.4.0 | Loosened | Now |
+|---|---|---|---|
+| `MixedJournal` | 13.8% | 0.4% | 12.0% |
+| `RandomJournal` | 20.2% | 13.4% | 17.5% |
+
+**`LongCallTest` fails on a starved machine.** It failed in its first run here, at a load average near 60 on 32 cores: the long call got 503 after 4 s.
+To look for a regression, it was then timed 15 times in each release, and passed each time. The call took 0.6 to 1.7 s against 0.4.0's 0.5 to 2.1 s, and on two cores
+2.1 to 3.6 s against 1.9 to 3.1 s. The fault is the product's, and old: a call has 4 s however long it is and however well it advances, so on a slow node a large one may never succeed.
+It is not marked as expected to fail, as it usually passes.
+
+## As strict, or rightly changed for a new rule
+
+| Test | Why |
+|---|---|
+| `StateHashesTest` | All eight cases keep their verdicts, after one common snapshot. The rest is new |
+| `ShardRoomTest` | One full heap no longer stops the shard. The old assertions are made of two |
+| `GapWatchTest` | Its class is gone. `SessionsTest.aGapThatIsFilledJustBeforeALogoutEnds` has its case, though for the shard's part only |
+| `OutageTest` | A Logon now waits for the cluster, and that is asserted. Equity and losses are as before. Another test there still covers a resend after a restart |
+| `UpgradeIT` | Its waits are for flags that a lease raises or a resend ends, and the exact figures follow. It would not notice a flag that comes and goes during the last wait. A rate that is left out must have been the default |
+| `MonthIT` | One tick a day bears out its settlement, which is now judged. Its limits are unchanged |
+| `GapTest`, `SilenceTest`, `DropCopyInputsTest`, the dark drop copy's figures | A gap flags every account, so each case has its own cluster |
+| `BookerTest` | A bust that misstates its quantity is now rejected |
+| `TextIdentityTest` | A trade that is stated as its correction left it is a duplicate, and the conflict is asserted with other figures. Its stored format is pinned for version 4 only |
+| `RepricingTest`, `MovingMarketTest` | Bands are version 4's. Version 5 must equal a full repricing, where 5% was allowed |
+| `ActionsAuditTest`, `ExpiryAndOverrideTest`, `OptionAdjustmentTest`, `OptionSymbolsTest`, `SuspectPricesTest`, `ManualPricesTest`, `OpeningsTest`, tests that give a vector its price | Their inputs would now be refused or flagged. The same figures are asserted |
+| `BookedOnceTest`, `StockMergerTest`, `LocalIndexTest`, `BadTickTest`, `BrokerExportsTest`, `DoubtsApiTest`, `HungArchiveTest`, `PropagationTest`, `ReadTest`, `SubmitTest` | An exact assertion follows the new rule |
+| The simulator's `Trader`, and the sequencer's `Checker` | A refusal for room, or a loss, is excused only in new runs that fill heaps or destroy two sites |
+
+## The testers' checker
+
+The checker of recorded histories had 13 changes for this release. Eleven leave it as strict or stricter, by a reading of each; its author's run of 31 spoiled records notices all.
+Two accept more, and both follow from one gap for each session that flags every account:
+
+- A session's gap passes if either of its two old causes is due, and the node is no longer named.
+- Another source's gap on an account is no longer a fault. So it can't check "only the accounts concerned are flagged" for gaps.
+
+## Faults that were judged to be none
+
+In [the clients' stated limits](stated-limits-of-clients.md), each quotation is from the manual of 0.4.0, though one said "input" for "batch". A stale-ok read with a token does keep its order.
+Four rows stand: pages, later inputs, a duplicate of itself, and an unknown outcome. Three keep the manual's words but not the goals that the manual was written to meet, so they are open limits:
+
+| Limit | The goal |
+|---|---|
+| An answer is older on arrival over HTTP than it says | A read is never silently stale. No node can know the way back |
+| The stream, or a stale-ok read with no token, gives an older tag | A client never sees an older tag for an account |
+| A cut-off site's read with a token is fresh for up to 250 ms | Any read that it still serves is marked stale. Only a check with the leader for each read could keep that |
+
+The verdict on [groups and stated rates](bugs/class-in-two-groups.md) stands: the manual of 0.4.0 had both sentences. A class that names two groups is still settled with no flag.
+
+## Promises that the manual now states more weakly
+
+| Subject | 0.4.0 | Now |
+|---|---|---|
+| Who is flagged | A gap flags "every account that has trades from that source" | "Every account". The promises still say "only the accounts concerned are flagged", which holds only if a missing report concerns all |
+| A failed archive | A node "stops if a write to it fails" | It "logs that and goes on", and its history stays "until that is full". So history can be dropped with no copy, as it could when an archive hung |
+| A full heap | Inputs are refused when "any node that is up has reached" its reserve | When "fewer than two nodes that are up have room". The shard serves more, but a node may now step aside |
+| A shard's objection | Shard 1 "refuses the whole call" | Only "a call that is one batch, of up to 256 firm-wide inputs"; "in any other, only that row" |
+| A batch past a limit on names | Its fills "are refused together" | Where it "is not all of one call, only the rows at fault are refused" |
+| Settling by the Java client | "In runs of 32 or more, within 5 s" | No time is given. Shards now tell each other their numbers, which does more |
+| A cut-off node's tokens | It "allows them only to read" | "After 20 s it shows them only `/metrics`". Safer, but its stale reads end |
+| A stale-ok read | "Answered anyway" | The same, but with a token that marks that shard it "fails with 503" if the leader is out of reach |
+| Old certificates | "Renewal does not revoke an old certificate" | A peer's is taken "only until that peer has shown its new one". Safer |
+
+Two more were suspected. Ticks of equal time have another rule, and no weaker: it was "the higher price", and is now the last of one feed's, or the higher between feeds.
+The order of one thread's inputs has the same words as before.
