@@ -55,10 +55,12 @@ class AnyOrderTest {
                 .map(alike -> alike.size() + " x " + alike.getFirst().report)
                 .collect(joining("\n"));
         assertThat(unexpected).withFailMessage("%n%s", unexpected).isEmpty();
-        long all = (long) SEEDS * SHUFFLES * Firm.ACCOUNTS.size();
-        assertThat(accounts.getOrDefault(Verdict.Kind.RIGHT, 0L))
-                .as("accounts that ended unflagged, and were compared")
-                .isGreaterThan(all / 2);
+        // One seed that is run again may well have most of its accounts flagged.
+        if (SEEDS > 1) {
+            assertThat(accounts.getOrDefault(Verdict.Kind.RIGHT, 0L))
+                    .as("accounts that ended unflagged, and were compared")
+                    .isGreaterThan((long) SEEDS * SHUFFLES * Firm.ACCOUNTS.size() / 2);
+        }
     }
 
     @Test

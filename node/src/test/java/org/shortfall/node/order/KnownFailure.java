@@ -19,14 +19,6 @@ record KnownFailure(String bug, String shapes, Week example) {
 
     static final List<KnownFailure> ALL = List.of(
             new KnownFailure(
-                    "a late opening is paid its fraction at a late split's estimated price",
-                    "WRONG (account|positions)\\(late\\) split\\(late\\).* price",
-                    late(
-                            List.of(TUESDAY + " split", MONDAY_NIGHT + " positions"),
-                            opening("AAA"),
-                            new Event.Split(TUESDAY, "AAA", 3, 2),
-                            new Event.Price(WEDNESDAY, "AAA", 10, false))),
-            new KnownFailure(
                     "a statement books what a late input books too",
                     "WRONG.*\\(late.* statement.*",
                     late(
