@@ -35,6 +35,7 @@ import org.shortfall.model.Activity;
 import org.shortfall.model.Method;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.storage.History;
@@ -127,7 +128,7 @@ final class Reconstruction implements Effects {
     Holdings holdings(String account) {
         closeExpired();
         int id = state.names().accounts().id(account);
-        return id >= 0 && store.hasAccount(id) ? store.holdings(id).withDoubts(state.doubtsOf(id)) : null;
+        return id >= 0 && store.hasAccount(id) ? store.holdings(id).withDoubts(doubtsOf(id)) : null;
     }
 
     @Nullable
@@ -147,7 +148,7 @@ final class Reconstruction implements Effects {
         closeExpired();
         int id = state.names().accounts().id(account);
         return id >= 0 && store.hasAccount(id)
-                ? new AccountCopy(state.tag(), store.write(id), state.doubtsOf(id), market, state.names())
+                ? new AccountCopy(state.tag(), store.write(id), doubtsOf(id), market, state.names())
                 : null;
     }
 
@@ -286,6 +287,8 @@ final class Reconstruction implements Effects {
             case BookEffect.LackedDividend lacked -> apply(change, DIVIDEND, lacked.instrument());
             case BookEffect.DividendsBeforeSplit due ->
                 apply(change, DIVIDEND, due.payment().instrument());
+            // It moves nothing, and needs terms, which the untraded copy lacks.
+            case BookEffect.EarlierPayments _ -> change.applyTo(store);
             case BookEffect.CorrectedPayouts corrected ->
                 apply(change, CORPORATE_ACTION, corrected.owed().instrument());
             case BookEffect.Reopened reopened ->
@@ -321,6 +324,7 @@ final class Reconstruction implements Effects {
                 case AccountEffect.DividendOnTrade due ->
                     explain(DIVIDEND, due.payment().instrument(), false);
                 case AccountEffect.Cash _ -> explain(DIVIDEND, lastTraded, false);
+                case AccountEffect.LotToCash bought -> explain(Activity.Type.CASH, bought.currency(), false);
                 case AccountEffect.PlacedOpening _ -> explain(Activity.Type.OPENING, Names.UNKNOWN, false);
                 default -> explain(CORPORATE_ACTION, Names.UNKNOWN, false);
             }
@@ -373,5 +377,9 @@ final class Reconstruction implements Effects {
         if (bookings != null) {
             bookings.forget(instruments);
         }
+    }
+
+    private List<Reason> doubtsOf(int account) {
+        return store.noted().after(state.doubtsOf(account), account);
     }
 }

@@ -36,6 +36,7 @@ import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
 import org.shortfall.model.Times;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.Query;
@@ -170,6 +171,12 @@ final class LoadCommand extends Subcommand {
                             .toList());
             err().println("All that is dated up to " + cutOff.get() + " is taken to be in these accounts.");
         } else if (check.isAnOpening()) {
+            if (kind == RowKind.POSITIONS) {
+                cluster.submitAll(check.holders().stream()
+                                .map(UnknownTime::ofPositions)
+                                .toList())
+                        .join();
+            }
             err().println("No --as-of was given. Until an account has a cut-off, an input dated before now flags it.");
         }
     }

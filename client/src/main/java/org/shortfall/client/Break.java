@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * @param instrument empty for a balance
  * @param currency empty for a position
  * @param heldBack none of its account's breaks can be booked, as the statement may or may not allow for a bust or
- *     correction that came after its cut-off, or for a recent dividend
+ *     correction that came after its cut-off, or for a recent dividend, or is from before a merger or a change of terms
  * @param unpaidDividends the balance lacks only dividends that are not paid yet, so this break is never booked
  */
 public record Break(

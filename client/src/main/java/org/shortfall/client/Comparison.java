@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.UnpaidDividends.Match;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -66,11 +67,15 @@ final class Comparison {
 
     private boolean heldBack;
 
-    /** @param toAdjust work out the adjustments too, and refuse a break that none can mend */
+    /**
+     * @param isInexact what is booked may not be just what the account had at the cut-off
+     * @param toAdjust work out the adjustments too, and refuse a break that none can mend
+     */
     Comparison(
             AccountStatement booked,
             List<Amendment> amendments,
             List<Accrued> dividends,
+            boolean isInexact,
             AccountStatement stated,
             boolean byBook,
             Function<String, Article> articles,
@@ -82,7 +87,15 @@ final class Comparison {
         withCash = !stated.cash().isEmpty();
         bookedCash = new TreeMap<>(booked.cash());
         Map<Key, Sides> holdings = new LinkedHashMap<>();
+        Map<String, BigDecimal> statedCash = new TreeMap<>(stated.cash());
         for (Line line : stated.positions()) {
+            Article article = articles.apply(line.instrument());
+            if (article.cashPerUnit() != null) {
+                BigDecimal units =
+                        line.quantity().multiply(article.cashPerUnit().toBigDecimal());
+                statedCash.merge(article.name(), units, BigDecimal::add);
+                continue;
+            }
             Sides sides = holdings.computeIfAbsent(keyOf(line.book(), line.instrument(), byBook), _ -> new Sides());
             if (sides.stated != null) {
                 throw refusal("has two rows for " + line.instrument() + ": give them different books, or add them up");
@@ -101,18 +114,19 @@ final class Comparison {
         }
         holdings.forEach(this::compare);
         if (withCash) {
-            stated.cash().keySet().forEach(currency -> bookedCash.putIfAbsent(currency, ZERO));
+            statedCash.keySet().forEach(currency -> bookedCash.putIfAbsent(currency, ZERO));
             dividends.forEach(each -> bookedCash.putIfAbsent(each.currency(), ZERO));
-            bookedCash.forEach((currency, amount) ->
-                    compare(currency, amount, stated.cash().getOrDefault(currency, ZERO)));
+            bookedCash.forEach(
+                    (currency, amount) -> compare(currency, amount, statedCash.getOrDefault(currency, ZERO)));
         }
+        heldBack |= isInexact && breaks.stream().anyMatch(found -> !found.unpaidDividends());
     }
 
     List<Break> breaks() {
         return heldBack ? breaks.stream().map(Break::asHeldBack).toList() : breaks;
     }
 
-    /** Whether a later bust or correction, or an unpaid dividend, may explain part of a break, so that no adjustment is certain. */
+    /** Whether a later bust, correction, merger or change of terms, or an unpaid dividend, may explain part of a break, so that no adjustment is certain. */
     boolean isHeldBack() {
         return heldBack;
     }
@@ -147,9 +161,10 @@ final class Comparison {
             throw refusal(
                     "holds the future " + key.article.name() + ", whose row needs the price at which it is carried");
         }
-        // A future that the statement lacks is closed at its mark, which leaves equity as it is.
+        // A future that the statement lacks is closed at its mark, which leaves equity as it is. So are lots that add
+        // up to nothing.
         long price = future == null ? 0 : Objects.requireNonNullElse(statedPrice, future.mark());
-        if (future != null && (statedPrice != null || !agrees)) {
+        if (future != null && (statedPrice != null || !agrees || (withCash && stated.signum() == 0))) {
             sides.booked.forEach(lot -> carry(lot, future, price));
         }
         BigDecimal amended = sides.amendments.isEmpty()
@@ -164,7 +179,7 @@ final class Comparison {
                     future == null ? later.cash() : later.cash().add(future.notional(later.quantity(), price)),
                     BigDecimal::add));
         } else if (!agrees) {
-            heldBack |= !sides.amendments.isEmpty();
+            heldBack |= !sides.amendments.isEmpty() || key.article.use() == Use.MERGED;
             breaks.add(new Break(
                     account, key.book, key.article.name(), "", Decimals.shortest(booked), Decimals.shortest(stated)));
             if (toAdjust) {
@@ -206,11 +221,17 @@ final class Comparison {
         UnpaidDividends unpaid = new UnpaidDividends(dividends.stream()
                 .filter(each -> each.currency().equals(currency))
                 .toList());
-        List<Accrued> paid = unpaid.paid(lacked -> roundsTo(booked.subtract(lacked), stated)
-                || roundsTo(booked.subtract(lacked).add(amended), stated));
-        Objects.requireNonNullElse(paid, unpaid.all()).forEach(each -> paidDividends.add(each.accrual()));
-        boolean isExplained = paid != null;
-        if (paid == null || paid.size() < unpaid.all().size()) {
+        Match match = unpaid.match(List.of(change, change.subtract(amended)), roundingOf(stated));
+        if (match == null) {
+            // A break is the net of all differences, so one of any size may have a dividend in it.
+            heldBack |= amended.signum() != 0 || !unpaid.all().isEmpty();
+        } else {
+            match.paid().forEach(each -> paidDividends.add(each.accrual()));
+            change = match.rest();
+        }
+        boolean lacksDividends =
+                match != null && match.paid().size() < unpaid.all().size();
+        if (lacksDividends || change.signum() != 0) {
             breaks.add(new Break(
                     account,
                     "",
@@ -219,13 +240,9 @@ final class Comparison {
                     Decimals.shortest(booked),
                     Decimals.shortest(stated),
                     false,
-                    isExplained));
+                    lacksDividends));
         }
-        if (isExplained) {
-            return;
-        }
-        heldBack |= amended.signum() != 0 || unpaid.mayExplainPartOf(change);
-        if (toAdjust) {
+        if (toAdjust && change.signum() != 0) {
             if (!currency.equals(Instrument.BASE_CURRENCY)
                     && articles.apply(currency).use() != Use.CURRENCY) {
                 throw refusal("has cash in " + currency + ", which is not defined as an instrument of kind fx");
@@ -235,9 +252,8 @@ final class Comparison {
     }
 
     /** A statement rounds its balances, so they agree to as many decimals as it gives, and at least to the cent. */
-    private static boolean roundsTo(BigDecimal booked, BigDecimal stated) {
-        int places = Math.max(CENTS, stated.stripTrailingZeros().scale());
-        return stated.subtract(booked).abs().compareTo(BigDecimal.valueOf(5, places + 1)) <= 0;
+    private static BigDecimal roundingOf(BigDecimal stated) {
+        return BigDecimal.valueOf(5, Math.max(CENTS, stated.stripTrailingZeros().scale()) + 1);
     }
 
     private static BigDecimal sum(Stream<BigDecimal> terms) {

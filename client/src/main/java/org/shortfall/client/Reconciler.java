@@ -119,8 +119,15 @@ public final class Reconciler {
         }
     }
 
-    /** Sets accounts' cut-offs. An opening's is {@link CutOff#ofOpening}. */
+    /** Sets accounts' cut-offs, or none if any would be refused. An opening's is {@link CutOff#ofOpening}. */
     public void cutOff(List<CutOff> cutOffs) {
+        if (cutOffs.size() > 1) {
+            send(cutOffs.stream().map(CutOff::asTrial).toList());
+        }
+        send(cutOffs);
+    }
+
+    private void send(List<CutOff> cutOffs) {
         for (int from = 0; from < cutOffs.size(); from += CUT_OFFS_AT_ONCE) {
             List<CutOff> some = cutOffs.subList(from, Math.min(cutOffs.size(), from + CUT_OFFS_AT_ONCE));
             await(client.submitAll(some)).forEach(Ack::requireNotRefused);
@@ -182,6 +189,7 @@ public final class Reconciler {
                             booked,
                             packed == null ? List.of() : packed.amendments(),
                             packed == null ? List.of() : packed.dividends(),
+                            packed != null && packed.inexact(),
                             statement.of(account),
                             statement.isByBook(),
                             articles,
@@ -193,8 +201,11 @@ public final class Reconciler {
         Map<String, Inventory.Article> byName = new HashMap<>();
         inventory.instruments().forEach(article -> byName.put(article.name(), article));
         return name -> {
-            Inventory.Article known = byName.get(inventory.aliases().getOrDefault(name, name));
-            return known != null ? known : new Inventory.Article(name, Inventory.Use.UNDEFINED, null);
+            Inventory.Article known = byName.get(name);
+            if (known == null || known.use() != Inventory.Use.MERGED) {
+                known = byName.get(inventory.aliases().getOrDefault(name, name));
+            }
+            return known != null ? known : new Inventory.Article(name, Inventory.Use.UNDEFINED, null, null);
         };
     }
 

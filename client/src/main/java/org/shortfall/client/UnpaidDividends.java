@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.service.Inventory.Accrued;
@@ -17,26 +16,48 @@ record UnpaidDividends(List<Accrued> all) {
     /** Few are paid in one day. A longer search would also begin to explain a real break by chance. */
     private static final int MOST_CHOICES = 4096;
 
+    private static final BigDecimal CENT = new BigDecimal("0.01");
+
     private record Choice(BitSet members, BigDecimal sum) {}
 
     /**
-     * Those that the statement includes, if it agrees once the rest are left out, and otherwise null.
+     * @param paid those that the statement includes
+     * @param rest what is left to book, as the custodian rounded each of those
+     */
+    record Match(List<Accrued> paid, BigDecimal rest) {}
+
+    /**
+     * Null unless the statement agrees once some of them, or none, are left out.
      *
-     * @param agreesWithout whether it agrees with the booked balance less this amount
+     * @param differences each way to take the stated balance less the booked one
+     * @param rounding how large a difference is no break
      */
     @Nullable
-    List<Accrued> paid(Predicate<BigDecimal> agreesWithout) {
+    Match match(List<BigDecimal> differences, BigDecimal rounding) {
+        Match exact = match(differences, rounding, BigDecimal.ZERO);
+        return exact != null ? exact : match(differences, rounding, CENT);
+    }
+
+    private @Nullable Match match(List<BigDecimal> differences, BigDecimal rounding, BigDecimal forEachPaid) {
         BigDecimal total = all.stream().map(Accrued::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
         List<Choice> choices = new ArrayList<>(List.of(new Choice(new BitSet(), BigDecimal.ZERO)));
         // The smallest choices come first, and each is tried both as the unpaid ones and as the paid ones.
         for (int i = 0; i < choices.size(); i++) {
             Choice choice = choices.get(i);
-            boolean isUnpaid = agreesWithout.test(choice.sum);
-            if (isUnpaid || agreesWithout.test(total.subtract(choice.sum))) {
-                return IntStream.range(0, all.size())
-                        .filter(index -> choice.members.get(index) != isUnpaid)
-                        .mapToObj(all::get)
-                        .toList();
+            for (boolean isUnpaid : List.of(true, false)) {
+                int paid = isUnpaid ? all.size() - choice.members.cardinality() : choice.members.cardinality();
+                BigDecimal allowed = rounding.add(forEachPaid.multiply(BigDecimal.valueOf(paid)));
+                for (BigDecimal difference : differences) {
+                    BigDecimal rest = difference.add(isUnpaid ? choice.sum : total.subtract(choice.sum));
+                    if (rest.abs().compareTo(allowed) <= 0) {
+                        return new Match(
+                                IntStream.range(0, all.size())
+                                        .filter(index -> choice.members.get(index) != isUnpaid)
+                                        .mapToObj(all::get)
+                                        .toList(),
+                                rest.abs().compareTo(rounding) <= 0 ? BigDecimal.ZERO : rest);
+                    }
+                }
             }
             for (int next = choice.members.length(); next < all.size() && choices.size() < MOST_CHOICES; next++) {
                 BitSet members = (BitSet) choice.members.clone();
@@ -45,17 +66,5 @@ record UnpaidDividends(List<Accrued> all) {
             }
         }
         return null;
-    }
-
-    /**
-     * Whether a break may be a dividend netted with other differences, in either direction. One that is tiny beside each
-     * dividend is not, as the other differences would then have had to match the dividend by chance.
-     */
-    boolean mayExplainPartOf(BigDecimal change) {
-        return all.stream()
-                .anyMatch(each -> change.abs()
-                                .multiply(BigDecimal.TEN)
-                                .compareTo(each.amount().abs())
-                        >= 0);
     }
 }

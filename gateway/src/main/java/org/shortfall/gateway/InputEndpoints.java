@@ -130,6 +130,7 @@ record InputEndpoints(
                 Stream.concat(kind.columns().stream(), Stream.of(AS_OF)).toList();
         return HttpRoute.post(path, Role.ADMIN, call -> {
             Map<String, CutOff> cutOffs = new LinkedHashMap<>();
+            Set<String> undated = new LinkedHashSet<>();
             List<Input> inputs = JsonBody.read(
                     call,
                     body -> body.rows(fields, row -> {
@@ -140,15 +141,20 @@ record InputEndpoints(
                                 throw new InvalidInputException(
                                         "as_of differs from that of an earlier row of the account");
                             }
+                        } else if (kind == RowKind.POSITIONS) {
+                            undated.add(row.name("account"));
                         }
                         return kind.read(row);
                     }));
-            if (cutOffs.isEmpty()) {
+            undated.removeAll(cutOffs.keySet());
+            if (cutOffs.isEmpty() && undated.isEmpty()) {
                 return submit(admin, call, inputs);
             }
             ListChecks.requireSendable(inputs);
             requireRoom(inputs);
-            List<CutOff> first = List.copyOf(cutOffs.values());
+            List<Input.ForAccount> first = Stream.<Input.ForAccount>concat(
+                            cutOffs.values().stream(), undated.stream().map(UnknownTime::ofPositions))
+                    .toList();
             return reply(
                     call,
                     admin.submitAll(first, call.caller)
@@ -157,7 +163,7 @@ record InputEndpoints(
     }
 
     private CompletableFuture<List<Ack>> sendAfterCutOffs(
-            HttpCall call, List<CutOff> cutOffs, List<Ack> acks, List<Input> inputs) {
+            HttpCall call, List<Input.ForAccount> cutOffs, List<Ack> acks, List<Input> inputs) {
         Map<String, Ack> refused = new HashMap<>();
         for (int i = 0; i < acks.size(); i++) {
             if (acks.get(i).outcome() == Outcome.REFUSED) {

@@ -34,9 +34,11 @@ import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.Statement;
 import org.shortfall.model.Clock;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Times;
 
 /** Statements against two shards. Each test has accounts of its own. */
@@ -298,8 +300,13 @@ class StatementApiTest {
         assertThat(reconcileDividends(45, "-45950")).hasSize(1);
         assertThat(cashOfDividends()).isEqualTo(owed);
 
-        assertThat(reconcileDividends(40, "-45751")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo("-45751");
+        // Nor with a break that is tiny, as it may be a deposit of nearly the dividend.
+        assertThat(reconcileDividends(42, "-45751")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo(owed);
+
+        // The custodian may round each payment.
+        assertThat(reconcileDividends(40, "-45750.01")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo("-45750.01");
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
 
         // Once it is paid, a break of its size is a break like any other.
@@ -308,7 +315,7 @@ class StatementApiTest {
     }
 
     @Test
-    void aDividendsPaymentThatIsLoadedAsCashIsTakenOutByTheNextStatement() throws Exception {
+    void aDividendsPaymentThatIsLoadedAsCashIsFlaggedUntilItIsTakenOut() throws Exception {
         String opened = "'account':'TWICE','as_of':'" + hoursAgo(100) + "'";
         post("instruments", "[{'instrument':'D3','kind':'stock','price':'50'}]");
         post("accounts", "[{'cash':'0'," + opened + "}]");
@@ -322,10 +329,111 @@ class StatementApiTest {
                 "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','time':'%s'}]"
                         .formatted(hoursAgo(20)));
 
-        post("reconcile/apply", """
+        String statement = """
             {'positions':[{'account':'TWICE','instrument':'D3','quantity':333}],'cash':[{'account':'TWICE','amount':'41.63'}],
-             'as_of':'%s','operator':'ann','reason':'nightly'}""".formatted(hoursAgo(10)));
-        assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.63");
+             'as_of':'%s','operator':'ann','reason':'nightly'}""";
+        post("reconcile/apply", statement.formatted(hoursAgo(10)));
+        assertThat(get("accounts/TWICE/detail").findValuesAsText("reason")).contains("dividend_twice");
+
+        post(
+                "cash",
+                "[{'source':'bank','sequence':2,'account':'TWICE','amount':'-41.63','time':'%s'}]"
+                        .formatted(hoursAgo(5)));
+        post("reconcile/apply", statement.formatted(hoursAgo(1)));
+        assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.62");
+        assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("dividend_twice");
+    }
+
+    @Test
+    void aFutureThatIsFlatAcrossBooksIsNoBreak() throws Exception {
+        post("accounts", "[{'account':'FLAT','cash':'0'}]");
+        post("positions", """
+            [{'account':'FLAT','instrument':'ES','quantity':1,'price':'5890'},
+             {'account':'FLAT','book':'hedge','instrument':'ES','quantity':-1,'price':'5910'}]""");
+
+        assertThat(post("reconcile", "{'cash':[{'account':'FLAT','amount':'1000'}]}")
+                        .get("breaks"))
+                .isEmpty();
+    }
+
+    @Test
+    void aMergerHoldsBackOnlyTheAccountsThatItLeavesInDoubt() throws Exception {
+        post("instruments", """
+            [{'instrument':'TARGET','kind':'stock','price':'25'},{'instrument':'BUYER','kind':'stock','price':'50'}]""");
+        for (String account : List.of("AGREES", "DIFFERS", "OTHER")) {
+            String opened = "'account':'%s','as_of':'2025-03-03T21:00:00Z'".formatted(account);
+            post("accounts", "[{" + opened + "}]");
+            post(
+                    "positions",
+                    "[{%s,'instrument':'%s','quantity':100}]"
+                            .formatted(opened, account.equals("OTHER") ? "X" : "TARGET"));
+        }
+        post(
+                "splits",
+                "[{'source':'merger','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2,'effective':'%s'}]"
+                        .formatted(hoursAgo(10)));
+        post("symbol-changes", "[{'instrument':'TARGET','new_symbol':'BUYER'}]");
+
+        JsonNode reply = post("reconcile/apply", """
+            {'positions':[{'account':'AGREES','instrument':'TARGET','quantity':100},
+                          {'account':'DIFFERS','instrument':'TARGET','quantity':90},{'account':'OTHER','instrument':'X','quantity':200}],
+             'positions_only':true,'as_of':'%s','operator':'ann','reason':'nightly'}""".formatted(hoursAgo(20)));
+        assertThat(reply.get("breaks").findValuesAsText("instrument")).containsExactly("TARGET", "X");
+        assertThat(reply.get("held_back").toString()).isEqualTo("[\"DIFFERS\"]");
+        assertThat(get("accounts/OTHER").get("equity").asText()).isEqualTo("2000.00");
+    }
+
+    @Test
+    void tradesUnderAnEarlierMultiplierHoldBackTheirAccount() throws Exception {
+        post(
+                "instruments",
+                "[{'instrument':'FUT','kind':'future','price':'50','multiplier':10,'contract_margin':'10'}]");
+        post("accounts", "[{'account':'TERMS','as_of':'%s'}]".formatted(hoursAgo(100)));
+        post("fills", """
+            [{'source':'terms','sequence':1,'account':'TERMS','instrument':'FUT','quantity':10,'price':'50','time':'%s'},
+             {'source':'terms','sequence':2,'account':'TERMS','instrument':'FUT','quantity':-10,'price':'55','time':'%1$s'}]""".formatted(hoursAgo(5)));
+        post("instruments", "[{'instrument':'FUT','multiplier':100}]");
+
+        post(
+                "reconcile/apply",
+                "{'cash':[{'account':'TERMS','amount':'0'}],'as_of':'%s','operator':'ann','reason':'nightly'}"
+                        .formatted(hoursAgo(10)));
+        assertThat(get("accounts/TERMS").get("equity").asText()).isEqualTo("500.00");
+    }
+
+    @Test
+    void aTickAfterASplitChangesNoExportedCash() throws Exception {
+        post("instruments", "[{'instrument':'THIRDS','kind':'stock','price':'100','feed':'manual'}]");
+        post("accounts", "[{'account':'ROUNDED'}]");
+        post("positions", "[{'account':'ROUNDED','instrument':'THIRDS','quantity':1000}]");
+        post("splits", "[{'source':'thirds','sequence':1,'instrument':'THIRDS','new_shares':3,'old_shares':2}]");
+
+        assertThat(get("export/cash").get("cash").toString()).contains("{\"account\":\"ROUNDED\",\"amount\":\"0\"");
+    }
+
+    @Test
+    void positionsWithNoCutOffAreFlaggedByASplitSinceTheAccounts() throws Exception {
+        post("instruments", "[{'instrument':'MOVED','kind':'stock','price':'10'}]");
+        post("accounts", "[{'account':'TRANSFER','as_of':'%s'}]".formatted(hoursAgo(100)));
+        post("positions", "[{'account':'TRANSFER','instrument':'MOVED','quantity':100}]");
+        post(
+                "splits",
+                "[{'source':'moved','sequence':1,'instrument':'MOVED','new_shares':2,'old_shares':1,'effective':'%s'}]"
+                        .formatted(hoursAgo(10)));
+
+        assertThat(get("accounts/TRANSFER").findValuesAsText("reason")).contains("undated_opening");
+    }
+
+    @Test
+    void oneRefusedCutOffLeavesTheOthersUnset() throws Exception {
+        post("accounts", "[{'account':'FIRST'},{'account':'SECOND','cash':'5','as_of':'2025-03-03T21:00:00Z'}]");
+        long timeNs = Times.toNs(hoursAgo(10));
+        try (ShortfallClient client =
+                ShortfallClient.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()))) {
+            List<CutOff> both = List.of(CutOff.ofOpening("FIRST", timeNs), CutOff.ofOpening("SECOND", timeNs));
+            assertThatThrownBy(() -> new Reconciler(client).cutOff(both)).hasMessageContaining("SECOND");
+            assertThat(client.submit(both.getFirst()).join().outcome()).isEqualTo(Outcome.SAVED);
+        }
     }
 
     private static JsonNode reconcileDividends(int hours, String cash) {

@@ -19,6 +19,7 @@ import org.shortfall.ledger.backoffice.openings.Loads.Load;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
 import org.shortfall.ledger.backoffice.statements.LaterPostings;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.instruments.FrozenMarket;
 import org.shortfall.ledger.names.NameTables;
@@ -70,6 +71,9 @@ public final class FrozenHoldings {
     private final ByAccount<Closed> cutOffs;
     private final ByAccount<Load> loads;
     private final ByAccount<UndatedOpenings.Known> openings;
+    private final ByAccount<Shown> history;
+    private final boolean keepsHistory;
+    private final BitSet redefined;
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
@@ -96,6 +100,9 @@ public final class FrozenHoldings {
         cutOffs = state.cutOffs.copy();
         loads = state.loads.latest.copy();
         openings = state.undated.times.copy();
+        history = state.history.accounts.copy();
+        keepsHistory = state.history.isKept();
+        redefined = state.postings.redefinedAfter(cutOffNs);
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
     }
@@ -142,7 +149,7 @@ public final class FrozenHoldings {
 
     private LaterPostings laterPostings(Files files) {
         Supplier<LaterPostings> empty = () -> new LaterPostings(
-                cutOffNs, chosen::get, market, adjustments, settledNs, dividends, names.instruments());
+                cutOffNs, chosen::get, market, adjustments, settledNs, dividends, redefined, names.instruments());
         if (kept == null) {
             return files.gather(empty, tag.position());
         }
@@ -160,13 +167,17 @@ public final class FrozenHoldings {
         Closed closed = Objects.requireNonNullElse(cutOffs.get(account), Closed.NEVER);
         Load load = loads.get(account);
         UndatedOpenings.Known opening = openings.get(account);
+        Shown shown = Objects.requireNonNullElse(history.get(account), Shown.NOTHING);
         return new Inventory.Packed(
                 names.accounts().name(account),
                 closed.tradesNs(),
                 closed.halfAdjusted()
                         || (load != null && !load.ended())
                         || newAccounts.get(account)
-                        || (opening != null && opening.isDoubted()),
+                        || (opening != null && opening.isDoubted())
+                        || (keepsHistory && (!shown.isReconciled() || shown.amendedNs() != 0))
+                        || !scratch.noted().of(copy).isEmpty(),
+                later.isInexact(account),
                 later.amendmentsOf(account, names.books()),
                 scratch.history().accruals(copy).entrySet().stream()
                         .filter(each -> each.getKey().mayBeUnpaidAt(cutOffNs))
@@ -206,17 +217,21 @@ public final class FrozenHoldings {
         // No statement can name an id that is only another's alias, or was merged into another.
         String name = names.instruments().survives(id) ? nameAtCutOff(id) : "";
         if (!market.isListed(id)) {
-            return new Article(name, Use.UNDEFINED, null);
+            return new Article(name, Use.UNDEFINED, null, null);
+        } else if (later.hasMerged(id)) {
+            String then = names.instruments().nameAt(id, cutOffNs);
+            return new Article(names.instruments().idAt(then, cutOffNs) == id ? then : "", Use.MERGED, null, null);
         }
         Terms terms = market.listing(id).terms();
         Use use = later.wasSettled(id) ? Use.SETTLED : terms.kind() == Kind.FX ? Use.CURRENCY : Use.HELD;
         if (terms.kind() != Kind.FUTURE) {
-            return new Article(name, use, null);
+            return new Article(name, use, null, use == Use.CURRENCY ? terms.multiplier() : null);
         }
         return new Article(
                 name,
                 use,
                 new Inventory.Future(
-                        currencyOf(id), terms.multiplier(), market.listing(id).mark()));
+                        currencyOf(id), terms.multiplier(), market.listing(id).mark()),
+                null);
     }
 }

@@ -393,7 +393,12 @@ public final class Ledger {
                             false,
                             book -> done.accept(
                                     book.hasAccount(id)
-                                            ? new AccountCopy(tag, book.freeze(id), doubts, market, names())
+                                            ? new AccountCopy(
+                                                    tag,
+                                                    book.freeze(id),
+                                                    book.noted().after(doubts, id),
+                                                    market,
+                                                    names())
                                             : null));
         });
     }

@@ -49,6 +49,7 @@ public final class OpenDoubts {
     private final int leftOut;
 
     private final Queue<Share> shares = new ConcurrentLinkedQueue<>();
+    private final Queue<DoubtList.Item> noted = new ConcurrentLinkedQueue<>();
     private final BitSet suspect = new BitSet();
 
     /** Null if no mark is suspect. */
@@ -130,13 +131,15 @@ public final class OpenDoubts {
     }
 
     void findHolders(Workers workers, long lateFeeds, Consumer<OpenDoubts> done) {
-        if (query.account() != null || (onInstruments.isEmpty() && lateFeeds == 0)) {
-            done.accept(this);
-            return;
-        }
+        boolean needsHolders = query.account() == null && (!onInstruments.isEmpty() || lateFeeds != 0);
         Runnable arrive = Workers.afterAll(workers.all().size(), () -> done.accept(this));
         for (Worker worker : workers.all()) {
             worker.submit(tag, tag, false, book -> {
+                addNoted(book);
+                if (!needsHolders) {
+                    arrive.run();
+                    return;
+                }
                 Share share = new Share(book);
                 shares.add(share);
                 worker.value(book.findHolders(lateFeeds, share), arrive);
@@ -144,10 +147,22 @@ public final class OpenDoubts {
         }
     }
 
+    private void addNoted(Book book) {
+        book.noted().accounts().forEach(id -> {
+            String account = accounts.name(id);
+            if (query.account() == null || query.account().equals(account)) {
+                book.noted()
+                        .of(id)
+                        .forEach(doubt -> noted.add(onAccount(doubt.reason(), doubt.position(), account, null)));
+            }
+        });
+    }
+
     /** Adds {@code ofNode}, which flag every account. Call it once. */
     public DoubtList list(List<Reason> ofNode) {
         Map<Integer, DoubtList.Stake> sizes = stakes == null ? Map.of() : stakes.take(query.holders());
         List<DoubtList.Item> items = new ArrayList<>(gaps);
+        items.addAll(noted);
         for (Suspended waiting : suspended) {
             items.add(
                     waiting.input() instanceof Input.ForAccount named

@@ -11,6 +11,7 @@ import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.BUST_AFTER_STATEMENT;
+import static org.shortfall.model.Reason.Cause.DIVIDEND_TWICE;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 
@@ -104,7 +105,7 @@ class BookedOnceTest {
 
     /** The dividend is 100 on what was held at its ex time. A statement that had it has booked it as a break. */
     @ParameterizedTest
-    @CsvSource({"96, 0, 1100", "96, -1, 1099", "96, 100, 1100", "96, 99, 1099", "1, 0, 1000"})
+    @CsvSource({"96, 0, 1100", "96, -1, 1099", "96, 100, 1100", "96, 99, 1199", "1, 0, 1000"})
     void aDividendThatComesAfterAStatementIsPaidIfThatLackedItToo(long hour, long cashBreak, String cash) {
         desk.rig.apply(
                 new Fill("s", 1, "A", "", "X", -100, 60 * ONE, TRADE_NS),
@@ -114,6 +115,7 @@ class BookedOnceTest {
         desk.send(new Dividend("late", 1, "X", ONE, hour * HOUR));
 
         assertThat(desk.cash("A")).isEqualByComparingTo(cash);
+        assertThat(causes()).isEqualTo(cashBreak % 100 == 0 ? List.of() : List.of(DIVIDEND_TWICE));
     }
 
     @Test
@@ -218,7 +220,7 @@ class BookedOnceTest {
 
         desk.send(new FillBust("s", 2, giveUp));
         assertThat(desk.cash("A")).isEqualByComparingTo("999");
-        assertThat(causes()).isEmpty();
+        assertThat(causes()).containsExactly(BUST_AFTER_STATEMENT);
     }
 
     @Test
@@ -262,10 +264,16 @@ class BookedOnceTest {
         "bust, X, 0, USD, -1, false", "bust, X, 0, USD, 2000, false", "bust, X, 0, USD, 5999, true",
         "bust, X, 0, EUR, 2900, true", "bust, X, 1, USD, -60, false", "bust, X, -40, USD, 0, true",
         "bust, Y, 500, USD, 0, false", "price, X, 0, USD, -1, false", "price, X, 0, USD, -99, true",
-        "price, X, 5, USD, 0, false"
+        "price, X, 5, USD, 0, false", "bust, X, 0, USD, 0, false"
     })
-    void anAmendmentIsFlaggedOnlyByABreakThatCouldIncludeIt(
-            String kind, String broken, long shares, String currency, long cash, boolean flagged) {
+    void anAmendmentIsFlaggedByAnyBreakAndInVersionFourOnlyByALargeOne(
+            String kind, String broken, long shares, String currency, long cash, boolean isLarge) {
+        amendAfter(kind, broken, shares, currency, cash, shares != 0 || cash != 0);
+        desk = newDesk(Version.V4);
+        amendAfter(kind, broken, shares, currency, cash, isLarge);
+    }
+
+    private void amendAfter(String kind, String broken, long shares, String currency, long cash, boolean flagged) {
         Fill fill = new Fill("s", 1, "A", "", "X", 100, 60 * ONE, TRADE_NS);
         desk.send(fill);
         reconcile(STATEMENT_NS, broken, shares, currency, cash);

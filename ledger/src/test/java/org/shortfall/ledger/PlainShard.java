@@ -36,6 +36,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.NumberedId;
@@ -362,9 +363,7 @@ public final class PlainShard {
                         terms.kind().isOption() && !vectors.quotes.admitsFill(id, Anchor.of(market, id), f.price())
                                 ? listing(id).mark()
                                 : null);
-                accounts.compute(
-                        f.account(),
-                        (_, held) -> held.withFill(0, id, listing(id).terms(), f.exactQuantity(), f.price()));
+                accounts.compute(f.account(), (_, held) -> traded(held, id, f.exactQuantity(), f.price()));
             }
             case OpeningPosition o
             when accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !pricesAnOption(o) -> {
@@ -372,9 +371,7 @@ public final class PlainShard {
                 cashAlone.remove(o.account());
                 long cost = o.instrument().equals("OIL") ? o.price() : 0;
                 judgePrice(o);
-                accounts.compute(
-                        o.account(),
-                        (_, held) -> held.withFill(0, id, listing(id).terms(), o.exactQuantity(), cost));
+                accounts.compute(o.account(), (_, held) -> traded(held, id, o.exactQuantity(), cost));
             }
             case CashMovement c
             when accounts.containsKey(c.account()) && isCurrency(c.currency()) -> {
@@ -463,5 +460,14 @@ public final class PlainShard {
             default -> ((CashMovement) input).currency();
         };
         return (instruments.containsKey(instrument) ? "other terms for instrument " : "instrument ") + instrument;
+    }
+
+    private Holdings traded(Holdings held, int id, Quantity quantity, long price) {
+        if (listing(id).terms().kind() != Kind.FX) {
+            return held.withFill(0, id, listing(id).terms(), quantity, price);
+        }
+        BigDecimal units = quantity.toBigDecimal()
+                .multiply(listing(id).terms().multiplier().toBigDecimal());
+        return held.withCash(id, units).withCash(Terms.USD, units.multiply(Decimals.toBigDecimal(-price)));
     }
 }

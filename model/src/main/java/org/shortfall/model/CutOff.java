@@ -8,24 +8,34 @@ package org.shortfall.model;
  * @param timeNs see {@link Times}
  * @param withCash the same goes for the account's cash movements and dividends
  * @param opening no statement is booked with it, so it can't be later than an opening that the account already has
+ * @param trial it is only judged, and changes nothing
  */
 public record CutOff(
         String account,
         long timeNs,
         boolean withCash,
-        @Added boolean opening) implements Input.ForAccount {
+        @Added boolean opening,
+        @Added boolean trial) implements Input.ForAccount {
     public CutOff {
         Limits.name("account", account);
         Limits.whole("cut-off", timeNs, 1, Long.MAX_VALUE - 1);
     }
 
+    public CutOff(String account, long timeNs, boolean withCash, boolean opening) {
+        this(account, timeNs, withCash, opening, false);
+    }
+
     /** The cut-off of a statement. */
     public CutOff(String account, long timeNs, boolean withCash) {
-        this(account, timeNs, withCash, false);
+        this(account, timeNs, withCash, false, false);
     }
 
     /** The cut-off of an account's opening cash and positions. Send it before them. */
     public static CutOff ofOpening(String account, long timeNs) {
-        return new CutOff(account, timeNs, true, true);
+        return new CutOff(account, timeNs, true, true, false);
+    }
+
+    public CutOff asTrial() {
+        return new CutOff(account, timeNs, withCash, opening, true);
     }
 }

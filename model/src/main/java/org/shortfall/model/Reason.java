@@ -103,7 +103,15 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNDEFINED_CLASS(
                 Flag.INCOMPLETE,
                 false,
-                "the stock nets with others in a class that names no instrument: define or change it");
+                "the stock nets with others in a class that names no instrument: define or change it"),
+        DIVIDEND_TWICE(
+                Flag.INCOMPLETE,
+                true,
+                "a cash movement or a statement's break may have this dividend too: if so, take it out with an opposite cash movement; then dismiss this"),
+        UNCLEAR_ORDER(
+                Flag.INCOMPLETE,
+                true,
+                "an opening or a statement may be from either side of this split or dividend: reconcile a later statement");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -147,6 +155,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                     || this == LATE_DIVIDEND
                     || this == UNADJUSTED_OPTION
                     || this == DISPUTED_ACTION;
+        }
+
+        /** Whether it depends on what the account held, and so is kept with its holdings. */
+        public boolean isNoted() {
+            return this == DIVIDEND_TWICE || this == UNCLEAR_ORDER;
         }
 
         /** Whether a {@link Dismissal} can end an account's doubt of this cause. */

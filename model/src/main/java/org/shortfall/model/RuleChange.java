@@ -40,6 +40,13 @@ public enum RuleChange {
     // Openings.
     LOADS_END_APART(V5, "A load ends the flag of an earlier one only if it repeats that one's first position."),
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
+    ONE_CUT_OFF_FOR_AN_OPENING(
+            V5, "An opening has one cut-off, adds nothing after a statement, and awaits its positions."),
+    WHAT_A_STATEMENT_MAY_INCLUDE(
+            V5, "An input that a statement may include flags its account, whatever the breaks' size."),
+    OPENING_PRICES_IN_DOUBT(V5, "An opening price is in doubt after a dividend of any size."),
+    TIMES_AHEAD_FLAGGED(V5, "A trade or cash that is dated well ahead of the journal flags its account."),
+    CURRENCIES_ARE_CASH(V5, "A fill or a position in a currency is cash in it."),
 
     // Corporate actions.
     NEAR_TWINS(V5, "A split or a dividend that is much like another of those days is refused."),

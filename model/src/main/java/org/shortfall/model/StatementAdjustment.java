@@ -77,6 +77,12 @@ public record StatementAdjustment(
         this(account, cutOffNs, comparedAt, run, part, last, positions, cash, operator, reason, null);
     }
 
+    /** Whether it changes a holding or a balance. */
+    public boolean hasBreaks() {
+        return !cash.isEmpty()
+                || positions.stream().anyMatch(line -> line.change().signum() != 0);
+    }
+
     /** How many entries it has, for the size of a batch. */
     public int lineCount() {
         return positions.size() + cash.size() + (paidDividends == null ? 0 : paidDividends.size());

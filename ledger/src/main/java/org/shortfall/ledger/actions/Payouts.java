@@ -76,6 +76,15 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
         pay(book, account, bySplit.get(lot.split()).on(lot.quantity()).negate());
     }
 
+    /** Takes back the cash that only makes up for a rounded mark. The next tick does too, so no statement has it. */
+    public void takeBackRounding(Book book, int account, PastLot lot) {
+        Payout paid = bySplit.get(lot.split());
+        if (paid.coversRounding()) {
+            BigDecimal lasting = paid.conversion().cashInLieu(lot.quantity(), paid.price());
+            pay(book, account, lasting.subtract(paid.on(lot.quantity())));
+        }
+    }
+
     /** Adds to what a lot held before a split and each later one, and pays for it. Returns what that adds in each era. */
     private List<BigDecimal> carry(Book book, int account, int accountsBook, int first, BigDecimal change) {
         List<BigDecimal> byEra = new ArrayList<>(List.of(change));

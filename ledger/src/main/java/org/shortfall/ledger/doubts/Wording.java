@@ -12,6 +12,7 @@ public enum Wording {
     WITH_SIDE_AND_DATE("%s (%s)"),
     LOAD("the load begun at %s"),
     ADJUSTMENTS("a statement's adjustments"),
+    OPENING("its opening"),
 
     // What a report said.
     TRADE("%s at %s"),
@@ -45,6 +46,10 @@ public enum Wording {
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
+    OPENED_WITH_CREDIT("it opened with cash alone; if it holds nothing, reconcile it or dismiss this"),
+    REBOOKED_IN_STATEMENT(
+            "its statement had a trade that was dismissed, and may or may not allow for a bust or correction: reconcile a later one"),
+    DATED_AHEAD("a trade or cash movement is dated ahead of the clock, so its true time is not known"),
 
     // Prices.
     FILL_AND_MARK("at %s with the mark at %s"),

@@ -4,16 +4,23 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.margin.accounts.LotHistory;
+import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Method;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 
@@ -85,11 +92,22 @@ public sealed interface AccountEffect extends Effect {
 
     /** A trade in the shares of an earlier era, with what the splits and dividends since then owe it. */
     record TradeBeforeSplit(
-            int book, int era, long millionths, long price, long timeNs, Payouts payouts, PaidDividends paid)
+            int book,
+            int era,
+            long millionths,
+            long price,
+            long timeNs,
+            Payouts payouts,
+            PaidDividends paid,
+            @Nullable Accrued accrual)
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
-            BigDecimal owed = paid.onTrade(payouts.trade(target, account, book, era, millionths, price), timeNs);
+            List<BigDecimal> byEra = payouts.trade(target, account, book, era, millionths, price);
+            if (accrual != null) {
+                accrual.applyTo(target, account, byEra);
+            }
+            BigDecimal owed = paid.onTrade(byEra, timeNs);
             if (owed.signum() != 0) {
                 target.addCash(account, payouts.currency(), owed);
             }
@@ -107,20 +125,29 @@ public sealed interface AccountEffect extends Effect {
     }
 
     /** Notes a late trade's or an opening's share of dividends that may not have reached their pay dates. */
-    record Accrued(int instrument, List<Dividend> dividends, PaidDividends terms, long millionths, long timeNs)
+    record Accrued(
+            int instrument,
+            List<Dividend> dividends,
+            PaidDividends terms,
+            long millionths,
+            long timeNs,
+            boolean isExact)
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
-            accrue(target, account, Quantity.toBigDecimal(millionths));
+            applyTo(target, account, List.of(Quantity.toBigDecimal(millionths)));
         }
 
-        private void accrue(Book target, int account, BigDecimal quantity) {
+        /** @param byEra see {@link PaidDividends#onTrade} */
+        void applyTo(Book target, int account, List<BigDecimal> byEra) {
+            SplitHistory splits = terms.splits();
             for (Dividend dividend : dividends) {
-                target.history()
-                        .accrue(
-                                account,
-                                new Accrual(dividend.exTimeNs(), instrument),
-                                terms.worth(dividend, quantity, timeNs));
+                long exTimeNs = dividend.exTimeNs();
+                int era = splits == null ? 0 : splits.eraAt(exTimeNs) - splits.eraAt(timeNs);
+                BigDecimal amount = isExact && era < byEra.size()
+                        ? terms.worth(dividend, byEra.get(era), exTimeNs)
+                        : terms.worth(dividend, byEra.getFirst(), timeNs);
+                target.history().accrue(account, new Accrual(exTimeNs, instrument), amount);
             }
         }
     }
@@ -130,6 +157,73 @@ public sealed interface AccountEffect extends Effect {
         @Override
         public void applyTo(Book target, int account) {
             target.history().endAccrualPaidBy(account, amount, timeNs);
+        }
+    }
+
+    /**
+     * Doubts each unpaid dividend that this cash may be the payment of: by itself, or with all the others.
+     *
+     * @param payers the name of each instrument that has paid any
+     */
+    record MayPayDividend(int currency, BigDecimal amount, long timeNs, Map<Integer, String> payers, long position)
+            implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            for (Accrual paid : paidBy(target, account, currency, amount, timeNs)) {
+                String name = payers.getOrDefault(paid.instrument(), "");
+                target.noted()
+                        .raise(
+                                account,
+                                new NotedDoubt(
+                                        Reason.Cause.DIVIDEND_TWICE,
+                                        paid.instrument(),
+                                        name,
+                                        paid.exTimeNs(),
+                                        position));
+            }
+        }
+
+        static List<Accrual> paidBy(Book target, int account, int currency, BigDecimal amount, long timeNs) {
+            Map<Accrual, BigDecimal> unpaid = new TreeMap<>(target.history().accruals(account));
+            unpaid.keySet()
+                    .removeIf(each -> !each.mayBeUnpaidAt(timeNs)
+                            || target.market()
+                                            .listing(each.instrument())
+                                            .terms()
+                                            .currency()
+                                    != currency);
+            boolean paysAll =
+                    LotHistory.isToTheCent(unpaid.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add), amount);
+            unpaid.values().removeIf(each -> !paysAll && !LotHistory.isToTheCent(each, amount));
+            return amount.signum() == 0 ? List.of() : List.copyOf(unpaid.keySet());
+        }
+    }
+
+    record Noted(NotedDoubt doubt) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.noted().raise(account, doubt);
+        }
+    }
+
+    /**
+     * Ends the doubts that a statement settles. One that lacks just a dividend looks the same whether that is unpaid or was booked
+     * twice, so it does not settle that.
+     *
+     * @param includes whether it surely has an action of this time
+     */
+    record Reconciled(long cutOffNs, LongPredicate includes) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.noted()
+                    .end(
+                            account,
+                            doubt -> includes.test(doubt.timeNs())
+                                    && !(doubt.cause() == Reason.Cause.DIVIDEND_TWICE
+                                            && doubt.accrual().mayBeUnpaidAt(cutOffNs)
+                                            && target.history()
+                                                    .accruals(account)
+                                                    .containsKey(doubt.accrual())));
         }
     }
 
@@ -154,6 +248,18 @@ public sealed interface AccountEffect extends Effect {
         @Override
         public void applyTo(Book target, int account) {
             settlement.close(target, account, book);
+        }
+    }
+
+    /** A lot of a currency is cash in it, and so repays a loan in it. */
+    record LotToCash(int book, int currency, Multiplier multiplier) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            BigDecimal held = target.quantity(account, book, currency);
+            if (held.signum() != 0) {
+                target.setQuantity(account, book, currency, BigDecimal.ZERO);
+                target.addCash(account, currency, held.multiply(multiplier.toBigDecimal()));
+            }
         }
     }
 
@@ -192,12 +298,13 @@ public sealed interface AccountEffect extends Effect {
         public void applyTo(Book target, int account) {
             BigDecimal moved = target.quantity(account, book, from);
             target.setQuantity(account, book, from, BigDecimal.ZERO);
-            BigDecimal owed = paid.onTrade(payouts.add(target, account, book, era, moved), mergedNs);
+            List<BigDecimal> byEra = payouts.add(target, account, book, era, moved);
+            BigDecimal owed = paid.onTrade(byEra, mergedNs);
             if (owed.signum() != 0) {
                 target.addCash(account, payouts.currency(), owed);
             }
             if (accrual instanceof Accrued due) {
-                due.accrue(target, account, moved);
+                due.applyTo(target, account, byEra);
             }
         }
     }

@@ -12,6 +12,7 @@ import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
+import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
@@ -19,6 +20,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
@@ -165,6 +167,19 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** The same on what they held when the instrument was settled. */
+    record DividendOnSettled(DividendPayment payment, ClosedPasts pasts) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.possibleHolders(payment.instrument()).stream()
+                    .filter(book::hasAccount)
+                    .forEach(account -> book.history().settledLots(account).stream()
+                            .filter(lot -> lot.instrument() == payment.instrument())
+                            .forEach(lot ->
+                                    payment.make(book, account, pasts.of(account), lot.quantity(), Long.MAX_VALUE)));
+        }
+    }
+
     /** Moves every lot of a stock to its buyer. */
     record Merger(int from, int into) implements BookEffect {
         @Override
@@ -199,6 +214,18 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Turns every lot of a currency into cash. */
+    record CurrencyToCash(int currency, Multiplier multiplier) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            BitSet only = new BitSet();
+            only.set(currency);
+            for (Book.Holder holder : book.holders(only)) {
+                new AccountEffect.LotToCash(holder.lot().book(), currency, multiplier).applyTo(book, holder.account());
+            }
+        }
+    }
+
     /** Accounts from before openings were strict take what they hold now as what they opened with. */
     record StrictOpenings() implements BookEffect {
         @Override
@@ -207,11 +234,42 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Doubts those of these accounts that hold any of these instruments. */
+    record DoubtedHolders(BitSet instruments, BitSet accounts, boolean onlyIfOpened, NotedDoubt doubt)
+            implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            for (Book.Holder holder : book.holders(instruments)) {
+                if (accounts.get(holder.account())
+                        && (!onlyIfOpened || book.history().wasOpened(holder.account(), holder.lot()))) {
+                    book.noted().raise(holder.account(), doubt);
+                }
+            }
+        }
+    }
+
+    record Payment(int account, int currency, BigDecimal amount, long timeNs) {}
+
+    /** Doubts a dividend in each account where one of these cash movements, which came first, may be its payment. */
+    record EarlierPayments(List<Payment> payments, NotedDoubt doubt) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            for (Payment cash : payments) {
+                if (book.hasAccount(cash.account())
+                        && book.history().accruals(cash.account()).containsKey(doubt.accrual())
+                        && AccountEffect.MayPayDividend.paidBy(
+                                        book, cash.account(), cash.currency(), cash.amount(), cash.timeNs())
+                                .contains(doubt.accrual())) {
+                    book.noted().raise(cash.account(), doubt);
+                }
+            }
+        }
+    }
+
     /**
-     * Pays a dividend that came after a statement, to the accounts whose statements plainly lacked it too. One that had it would
-     * have shown a break of about its size.
+     * Pays a dividend that came after a statement, except to the accounts that plainly have it.
      *
-     * @param breaks for each account that has been reconciled since the ex time, the size of its cash breaks in this currency
+     * @param doubt for those that may have it
      * @param fillsSince those from the ex time on
      */
     record LackedDividend(
@@ -219,9 +277,22 @@ public sealed interface BookEffect extends Effect {
             Dividend dividend,
             PaidDividends terms,
             int currency,
-            Map<Integer, BigDecimal> breaks,
+            Judge judge,
+            NotedDoubt doubt,
             List<RecentFills.Trade> fillsSince)
             implements BookEffect {
+        public enum Lack {
+            HAS_IT,
+            LACKED,
+            UNKNOWN
+        }
+
+        /** Tells from an account's statements whether it lacks a dividend of this amount. Any thread may ask. */
+        @FunctionalInterface
+        public interface Judge {
+            Lack of(int account, BigDecimal amount);
+        }
+
         @Override
         public void applyTo(Book book) {
             BitSet paying = new BitSet();
@@ -240,8 +311,11 @@ public sealed interface BookEffect extends Effect {
                 }
             }
             owed.forEach((account, amount) -> {
-                BigDecimal broken = breaks.get(account);
-                if (broken != null && broken.multiply(BigDecimal.TWO).compareTo(amount.abs()) < 0) {
+                Lack lack = amount.signum() == 0 ? Lack.HAS_IT : judge.of(account, amount);
+                if (lack == Lack.UNKNOWN) {
+                    book.noted().raise(account, doubt);
+                }
+                if (lack != Lack.HAS_IT) {
                     book.addCash(account, currency, amount);
                     book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
                 }

@@ -3,7 +3,7 @@ package org.shortfall.ledger.effects;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Outcome;
 
-/** An opening position whose outcome only its account's worker can tell. */
+/** An opening position or a dismissal whose outcome only its account's worker can tell. */
 public sealed interface Judgement extends Effect {
     /** Changes the account, or says why not. */
     Outcome applyTo(Book target, int account);
@@ -15,6 +15,18 @@ public sealed interface Judgement extends Effect {
             return target.judgeOpening(account, book, instrument, millionths) == Outcome.DUPLICATE
                     ? Outcome.DUPLICATE
                     : Outcome.CONFLICT;
+        }
+    }
+
+    /**
+     * Ends the doubts that the account's worker noted at this position.
+     *
+     * @param otherwise the outcome if there are none
+     */
+    record Dismissed(long position, Outcome otherwise) implements Judgement {
+        @Override
+        public Outcome applyTo(Book target, int account) {
+            return target.noted().end(account, doubt -> doubt.position() == position) ? Outcome.SAVED : otherwise;
         }
     }
 

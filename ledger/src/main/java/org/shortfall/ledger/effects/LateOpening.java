@@ -36,7 +36,7 @@ public record LateOpening(
             int era,
             Payouts payouts,
             PaidDividends paid,
-            @Nullable AccountEffect accrual,
+            AccountEffect.@Nullable Accrued accrual,
             @Nullable Settlement settlement) {}
 
     /**
@@ -72,7 +72,7 @@ public record LateOpening(
             target.addCash(account, since.payouts.currency(), owed);
         }
         if (since.accrual != null) {
-            since.accrual.applyTo(target, account);
+            since.accrual.applyTo(target, account, byEra);
         }
         if (since.settlement != null) {
             since.settlement.close(target, account, book);

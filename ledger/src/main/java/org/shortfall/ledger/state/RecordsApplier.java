@@ -307,7 +307,7 @@ public final class RecordsApplier {
                 case UnbookedAmendment amendment -> unbooked.report(amendment);
                 case ReportDetails details -> reports.details(details);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
-                case Dismissal dismissal -> unbooked.dismiss(dismissal);
+                case Dismissal dismissal -> state.statements.dismiss(dismissal, unbooked::dismiss);
                 case Booking booking -> lateInputs.book(booking);
                 case CloseSource close -> close(close);
             };

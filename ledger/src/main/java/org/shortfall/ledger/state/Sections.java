@@ -45,6 +45,8 @@ import org.shortfall.ledger.backoffice.splits.UndatedFills;
 import org.shortfall.ledger.backoffice.statements.BookedBreaks;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.StatedActions;
+import org.shortfall.ledger.backoffice.statements.StatementHistory;
 import org.shortfall.ledger.backoffice.statements.Statements;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Versions;
@@ -110,6 +112,8 @@ public final class Sections {
     public final DatedPostings postings;
     final Openings openings;
     public final Statements statements;
+    public final StatementHistory history;
+    public final StatedActions statedActions;
     public final PriceDoubts prices;
     public final Repricing repricing;
     final PriceChain priceChain = new PriceChain();
@@ -157,6 +161,8 @@ public final class Sections {
         postings = new DatedPostings(this);
         openings = new Openings(this, effects);
         statements = new Statements(this, effects);
+        history = new StatementHistory(this);
+        statedActions = new StatedActions(this, effects);
         prices = new PriceDoubts(this, effects);
         repricing = new Repricing(this, effects);
         expired = new ExpiredInstruments(this, effects);
@@ -234,6 +240,7 @@ public final class Sections {
         sections.put(Part.OPENING_CASH, openingCash.amounts);
         sections.put(Part.DATED_POSTINGS, postings);
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
+        sections.put(Part.STATEMENT_HISTORY, history.accounts);
         sections.put(Part.OPENING_TIMES, undated.times);
         sections.put(Part.UNDATED_HOLDERS, undated.holders);
         sections.put(Part.OPENED_CURRENCIES, undated.openedCurrencies);

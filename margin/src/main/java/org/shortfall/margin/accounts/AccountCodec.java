@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.shortfall.model.Reason;
  * accrual  = ex time, instrument, big with all the decimals of cash
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
+ * doubt    = cause as text, instrument, name, time, position. With flag 256, a count and these follow the cash
  * past     = instrument, book, split, big
  * provenance = count, fingerprint less the one before..., count, (instrument, book, zigzag price)...,
  *            count, (instrument, book, big in millionths)...
@@ -41,6 +43,7 @@ import org.shortfall.model.Reason;
  */
 public final class AccountCodec {
     private static final int VERSION = 1;
+    private static final int DOUBTS = 256;
     private static final int PORTFOLIO = 1;
     private static final int INCOMPLETE = 2;
     private static final int PAST = 4;
@@ -69,6 +72,7 @@ public final class AccountCodec {
         put((account.method == Method.PORTFOLIO ? PORTFOLIO : 0)
                 | (account.incomplete ? INCOMPLETE : 0)
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
+                | (account.provenance.doubts().isEmpty() ? 0 : DOUBTS)
                 | (fractions ? FRACTIONS : 0)
                 | (account.provenance.isEmptyButForAccruals() ? 0 : PROVENANCE)
                 | (account.provenance.accruals.isEmpty() ? 0 : ACCRUALS)
@@ -83,6 +87,7 @@ public final class AccountCodec {
             put(currency + 1L);
             putBig(account.cash(currency).amount(), cashPlaces(fractions));
         }
+        write(account.provenance.doubts());
         put(account.lots.size());
         if (order.length <= account.lots.size()) {
             order = new long[2 * account.lots.size() + 1];
@@ -119,6 +124,19 @@ public final class AccountCodec {
             });
         }
         return Arrays.copyOf(bytes, length);
+    }
+
+    private void write(List<NotedDoubt> doubts) {
+        if (!doubts.isEmpty()) {
+            put(doubts.size());
+        }
+        for (NotedDoubt doubt : doubts) {
+            putBytes(doubt.cause().label().getBytes(StandardCharsets.UTF_8));
+            put(doubt.instrument());
+            putBytes(doubt.name().getBytes(StandardCharsets.UTF_8));
+            put(doubt.timeNs());
+            put(doubt.position());
+        }
     }
 
     private void write(Provenance provenance) {
@@ -221,6 +239,10 @@ public final class AccountCodec {
         for (long left = get(in); left > 0; left--) {
             account.cash(Math.toIntExact(get(in) - 1)).add(getBig(in, cashPlaces(fractions)));
         }
+        for (long left = (flags & DOUBTS) == 0 ? 0 : get(in); left > 0; left--) {
+            account.provenance.raise(
+                    new NotedDoubt(Reason.Cause.named(getText(in)), (int) get(in), getText(in), get(in), get(in)));
+        }
         readLots(in, account.lots, fractions);
         for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {
             account.pastLots.put(
@@ -280,7 +302,10 @@ public final class AccountCodec {
     }
 
     private void putBig(BigDecimal value, int places) {
-        byte[] digits = value.setScale(places).unscaledValue().toByteArray();
+        putBytes(value.setScale(places).unscaledValue().toByteArray());
+    }
+
+    private void putBytes(byte[] digits) {
         put(digits.length);
         reserve(digits.length);
         System.arraycopy(digits, 0, bytes, length, digits.length);
@@ -305,8 +330,16 @@ public final class AccountCodec {
     }
 
     private static BigDecimal getBig(ByteBuffer in, int places) {
-        byte[] digits = new byte[Math.toIntExact(get(in))];
-        in.get(digits);
-        return new BigDecimal(new BigInteger(digits), places);
+        return new BigDecimal(new BigInteger(getBytes(in)), places);
+    }
+
+    private static String getText(ByteBuffer in) {
+        return new String(getBytes(in), StandardCharsets.UTF_8);
+    }
+
+    private static byte[] getBytes(ByteBuffer in) {
+        byte[] read = new byte[Math.toIntExact(get(in))];
+        in.get(read);
+        return read;
     }
 }

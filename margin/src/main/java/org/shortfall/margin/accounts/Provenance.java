@@ -2,12 +2,15 @@ package org.shortfall.margin.accounts;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.shortfall.model.Accrual;
 
-/** What statements need to know of an account's lots beside their quantities. No value depends on it. */
+/** What statements need to know of an account's lots beside their quantities. No figure depends on it. */
 public final class Provenance {
     public final OpeningQuantities openings = new OpeningQuantities();
 
@@ -20,13 +23,30 @@ public final class Provenance {
     /** What each recent dividend paid the account, until a statement has included it. */
     final NavigableMap<Accrual, BigDecimal> accruals = new TreeMap<>();
 
+    private List<NotedDoubt> doubts = List.of();
+
     record Key(int instrument, int book) {
         static final Comparator<Key> ORDER = (one, other) -> one.instrument != other.instrument
                 ? Integer.compare(one.instrument, other.instrument)
                 : Integer.compare(one.book, other.book);
     }
 
-    /** Accruals are stored under a flag of their own. */
+    /** Oldest first. */
+    public List<NotedDoubt> doubts() {
+        return doubts;
+    }
+
+    /** It replaces one about the same action, so that a dismissal answers only for what came before it. */
+    public void raise(NotedDoubt doubt) {
+        end(doubt::isAbout);
+        doubts = Stream.concat(doubts.stream(), Stream.of(doubt)).toList();
+    }
+
+    public void end(Predicate<NotedDoubt> chosen) {
+        doubts = doubts.stream().filter(chosen.negate()).toList();
+    }
+
+    /** Accruals and doubts are stored under flags of their own. */
     boolean isEmptyButForAccruals() {
         return openings.isEmpty() && carriedAt.isEmpty() && settled.isEmpty();
     }
@@ -36,5 +56,6 @@ public final class Provenance {
         carriedAt.putAll(original.carriedAt);
         settled.putAll(original.settled);
         accruals.putAll(original.accruals);
+        doubts = original.doubts;
     }
 }

@@ -35,11 +35,17 @@ public record Inventory(
         HELD,
         CURRENCY,
         /** It had been turned into cash by the cut-off. */
-        SETTLED
+        SETTLED,
+        /** It has bought or been bought since the cut-off, so a break in it can't be booked. */
+        MERGED
     }
 
-    /** An instrument. */
-    public record Article(String name, Use use, @Nullable Future future) {}
+    /** An instrument. A currency has {@code cashPerUnit}: what one of it is as cash. */
+    public record Article(
+            String name,
+            Use use,
+            @Nullable Future future,
+            @Nullable Multiplier cashPerUnit) {}
 
     /** What it takes to state a future at a price. */
     public record Future(String currency, Multiplier multiplier, long mark) {
@@ -52,7 +58,8 @@ public record Inventory(
      * One account.
      *
      * @param cutOffNs that of the account's latest statement, or zero
-     * @param halfLoaded the account has a doubt about its opening or its adjustments, which a statement would end
+     * @param halfLoaded the shard must hear of a statement even if it agrees, as that ends the opening or a doubt
+     * @param inexact a merger or a change of terms since the cut-off may have left a difference
      * @param amendments those that were taken out, as they came after the cut-off
      * @param dividends those up to the cut-off that no statement has included yet
      */
@@ -61,6 +68,7 @@ public record Inventory(
             String account,
             long cutOffNs,
             boolean halfLoaded,
+            boolean inexact,
             List<Amendment> amendments,
             List<Accrued> dividends,
             byte[] bytes) {

@@ -10,6 +10,8 @@ import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.Reference;
+import org.shortfall.margin.rules.Rules;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -55,6 +57,12 @@ record Forecasts(AccountCopy copy) {
             long price = trade.price() == null
                     ? market.valuedAt(instrument)
                     : named.admitted(trade.instrument(), trade.price());
+            if (listing.terms().kind() == Kind.FX) {
+                BigDecimal bought =
+                        Rules.units(listing.terms(), trade.exactQuantity().toBigDecimal());
+                holdings = holdings.withCash(instrument, bought).withCash(Terms.USD, Rules.times(bought, -price));
+                continue;
+            }
             // Books are netted before any charge, so it does not matter which takes the trade.
             holdings = holdings.withFill(0, instrument, listing.terms(), trade.exactQuantity(), price);
         }

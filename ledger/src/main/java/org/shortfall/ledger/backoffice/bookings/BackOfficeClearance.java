@@ -31,6 +31,7 @@ public final class BackOfficeClearance implements Clearance {
     public boolean clearsInstrument(int instrument) {
         return state.instruments.isListed(instrument)
                 && !state.instruments.isIndex(instrument)
+                && !state.instruments.isCurrency(instrument)
                 && !state.adjustments.isSettled(instrument)
                 && !state.owedTerms.has(instrument)
                 && !state.delivered.anyOf(instrument)
@@ -64,7 +65,9 @@ public final class BackOfficeClearance implements Clearance {
         if (state.postings.isFollowed()) {
             return Long.MIN_VALUE;
         }
-        return state.splits.anyToCome() ? state.calendar.toCome().getFirst().effectiveNs() - 1 : Long.MAX_VALUE;
+        return Math.min(
+                state.undated.latestCredibleNs(),
+                state.splits.anyToCome() ? state.calendar.toCome().getFirst().effectiveNs() - 1 : Long.MAX_VALUE);
     }
 
     /** Options are judged by one table and the rest by another. A branch between them could not be predicted, so each kind has its own loop. */

@@ -9,15 +9,14 @@ import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.backoffice.openings.NewAccounts;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
-import org.shortfall.ledger.backoffice.payouts.Dividends;
 import org.shortfall.ledger.backoffice.splits.OptionSymbols;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
+import org.shortfall.ledger.backoffice.statements.StatedActions;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
-import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
@@ -26,7 +25,6 @@ import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.Invariants;
-import org.shortfall.model.Accrual;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
@@ -53,7 +51,7 @@ public final class Bookings {
     private final SuspectFills suspectFills;
     private final Repeats repeats;
     private final OptionSymbols symbols;
-    private final Dividends dividends;
+    private final StatedActions statedActions;
     final Charges charges;
     public final Effects effects;
 
@@ -73,7 +71,7 @@ public final class Bookings {
         trades = new Trades(state, effects);
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
-        dividends = state.dividends;
+        statedActions = state.statedActions;
         charges = new Charges(state, this::book);
         this.effects = effects;
     }
@@ -324,10 +322,9 @@ public final class Bookings {
         Invariants.check(instruments.isCurrency(currency), "cash is booked only in a currency");
         effects.cash(account, currency, cash.amount());
         long timeNs = timeOf(cash);
-        postings.add(posting.apply(new Paid(account, currency, cash.amount(), timeNs)));
-        if (dividends.anyPaidAfter(timeNs - Accrual.LONGEST_NS)) {
-            effects.toAccount(account, new AccountEffect.AccrualPaid(cash.amount(), timeNs));
-        }
+        postings.add(
+                posting.apply(new Paid(account, currency, cash.amount(), undated.postedNs(account, cash, timeNs))));
+        statedActions.moved(new Paid(account, currency, cash.amount(), timeNs));
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
         undated.moved(account, currency, cash.timeNs() != 0);

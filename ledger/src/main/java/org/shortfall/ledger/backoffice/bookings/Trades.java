@@ -119,6 +119,7 @@ public final class Trades {
         } else {
             tradeThroughActions(account, book, instrument, millionths, price, timeNs);
         }
+        cashIfCurrency(account, book, instrument);
         if (names.formerOwners.ofInstrument(instrument, timeNs) != null) {
             followMerger(account, book, instrument, timeNs);
         }
@@ -132,6 +133,17 @@ public final class Trades {
         state.doubts.traded(account, instrument);
         state.fractions.carriedThrough(account, instrument);
         followMerger(account, book, instrument, timeNs);
+    }
+
+    public void cashIfCurrency(int account, int book, int instrument) {
+        if (instruments.isCurrency(instrument) && state.versions.has(RuleChange.CURRENCIES_ARE_CASH)) {
+            effects.toAccount(
+                    account,
+                    new AccountEffect.LotToCash(
+                            book,
+                            instrument,
+                            instruments.get(instrument).terms().multiplier()));
+        }
     }
 
     /** Moves what was booked in a stock to the one that it has since been merged into, if there is one. */
@@ -183,12 +195,16 @@ public final class Trades {
     private void tradeThroughActions(int account, int book, int instrument, long millionths, long price, long timeNs) {
         Adjustment adjustment = adjustments.of(instrument);
         SplitHistory history = adjustment.splits();
+        AccountEffect.Accrued accrual = dividends.accrualOf(instrument, millionths, timeNs);
         if (history == null || history.eraAt(timeNs) == history.presentEra()) {
             effects.trade(account, book, instrument, millionths, price);
             if (dividends.anyPaidAfter(timeNs)) {
                 BigDecimal owed = dividends.paidOn(instrument).onLot(Quantity.toBigDecimal(millionths), timeNs);
                 int currency = instruments.get(instrument).terms().currency();
                 effects.toAccount(account, new AccountEffect.Cash(currency, owed));
+            }
+            if (accrual != null) {
+                effects.toAccount(account, accrual);
             }
         } else {
             Payouts payouts = adjustments.payouts(instrument);
@@ -202,12 +218,9 @@ public final class Trades {
                     price,
                     history.conversions().get(era).before().exactMultiplier());
             effects.toAccount(
-                    account, new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid));
+                    account,
+                    new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid, accrual));
             state.fractions.carriedThrough(account, instrument);
-        }
-        AccountEffect accrual = dividends.accrualOf(instrument, millionths, timeNs);
-        if (accrual != null) {
-            effects.toAccount(account, accrual);
         }
         closeIfExpired(account, book, adjustment);
     }
@@ -241,7 +254,7 @@ public final class Trades {
         Payouts payouts = adjustments.payouts(instrument);
         PaidDividends paid = dividends.paidOn(instrument);
         int era = history == null ? 0 : cutOffNs == 0 ? history.eraAtPosition(position) : history.eraAt(cutOffNs);
-        AccountEffect accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
+        AccountEffect.Accrued accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
         return new LateOpening.Since(cutOffNs, era, payouts, paid, accrual, settlement);
     }
 

@@ -61,6 +61,7 @@ public final class RedefinedHoldings implements Section {
             noteTrade(fill.instrument(), fill.timeNs());
             traded.merge(new Holding(fill.account(), fill.instrument()), fill.millionths(), Long::sum);
         }
+        redefined.stream().forEach(state.postings::redefined);
         redefined.clear();
         traded.forEach((holding, millionths) -> {
             if (millionths != 0) {

@@ -51,4 +51,8 @@ public final class OpeningCash {
                 "the account was opened with cash of " + first
                         + ": leave cash out to change its method, or use 'shortfall reconcile --cash' for a later balance");
     }
+
+    public boolean hasAny(int account) {
+        return Objects.requireNonNullElse(amounts.get(account), BigDecimal.ZERO).signum() != 0;
+    }
 }

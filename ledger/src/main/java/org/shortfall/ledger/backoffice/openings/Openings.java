@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
@@ -38,6 +39,12 @@ public final class Openings {
         suspectFills = new SuspectFills(state);
         state.versions.onActivation(
                 RuleChange.STRICT_OPENINGS, () -> effects.toHolders(new BookEffect.StrictOpenings()));
+        state.versions.onActivation(
+                RuleChange.CURRENCIES_ARE_CASH,
+                () -> IntStream.range(0, names.instruments().size())
+                        .filter(state.instruments::isCurrency)
+                        .forEach(id -> effects.toHolders(new BookEffect.CurrencyToCash(
+                                id, state.instruments.get(id).terms().multiplier()))));
     }
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
@@ -56,6 +63,11 @@ public final class Openings {
                 && hasChangedHands(spelling, instrument)) {
             return Verdict.refused(names.instruments().spellings().name(spelling)
                     + " has named more than one instrument, so give the opening its cut-off");
+        }
+        if (state.history.of(account).isReconciled()) {
+            // A statement has given all that the account held, so no row can be new.
+            effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+            return Verdict.SAVED;
         }
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(account, instrument, latestActionNs);
@@ -89,6 +101,7 @@ public final class Openings {
         } else {
             effects.opening(account, book, instrument, millionths);
         }
+        trades.cashIfCurrency(account, book, instrument);
         return Verdict.SAVED;
     }
 
@@ -101,9 +114,15 @@ public final class Openings {
                 opening.price());
     }
 
-    /** For one that leaves suspense. It was judged as it arrived, so fills that have been booked since don't count. */
+    /**
+     * For one that leaves suspense. It was judged as it arrived, so fills that have been booked since don't count. A statement
+     * since then has booked whatever was left of the holding.
+     */
     public void place(long position, OpeningPosition opening) {
         int account = names.accounts().id(opening.account());
+        if (state.history.of(account).isReconciled()) {
+            return;
+        }
         int book = names.books().id(opening.book());
         int spelling = names.instruments().spellings().id(opening.instrument());
         int instrument = instrumentOf(account, spelling, position);
@@ -121,6 +140,7 @@ public final class Openings {
                     new AccountEffect.PlacedOpening(
                             late(position, account, book, spelling, instrument, millionths, opening.price())));
             trades.opened(account, book, instrument, namesNs(account));
+            trades.cashIfCurrency(account, book, instrument);
         }
     }
 
@@ -191,6 +211,7 @@ public final class Openings {
 
     private void changedPast(int account, int instrument) {
         trades.doubtIfDefinedAfterSplit(account, instrument, cutOffNs(account));
+        state.statedActions.stated(account, instrument, cutOffNs(account), true);
         state.newAccounts.stopWaiting(account);
         state.cutOffs.pastChanged(account, state.progress.position());
     }

@@ -1,20 +1,25 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -25,6 +30,9 @@ import org.shortfall.protocol.ByteWriter;
  */
 public final class UndatedOpenings {
     private static final StoredReason DOUBT = StoredReason.of(Reason.Cause.UNDATED_OPENING);
+
+    /** More than any clock's error, and less than any difference between time zones. */
+    private static final long CREDIBLE_LEAD_NS = Duration.ofMinutes(10).toNanos();
 
     /**
      * What is known of when an account opened. Each time is zero if there is none.
@@ -96,6 +104,11 @@ public final class UndatedOpenings {
         if (cutOffNs == 0) {
             loaded(account);
             holders.add(instrument, account);
+        } else if (cameAfterItsCutOff(account)) {
+            holders.add(instrument, account);
+            if (latestActionNs > cutOffNs) {
+                doubt(account, cutOffNs);
+            }
         } else if (latestActionNs > Math.max(cutOffNs, of(account).statedNs)) {
             // The cut-off was sent before that action and this row after it, so the row may be from a later file.
             doubt(account, cutOffNs);
@@ -104,42 +117,89 @@ public final class UndatedOpenings {
 
     /** Follows each booked trade. A live fill stops at the first comparison. */
     public void traded(int account, long timeNs) {
-        if (timeNs < latestLoadNs && state.cutOffs.of(account).tradesNs() == 0) {
-            doubtIfEarlier(account, timeNs);
+        if (timeNs < latestLoadNs) {
+            doubtIfUncovered(account, timeNs, state.cutOffs.of(account).tradesNs());
         }
+        doubtIfAhead(account, timeNs);
     }
 
     public void paid(int account, long timeNs) {
         if (state.cutOffs.of(account).cashNs() == 0) {
             doubtIfEarlier(account, timeNs);
         }
+        doubtIfAhead(account, timeNs);
+    }
+
+    private void doubtIfUncovered(int account, long timeNs, long cutOffNs) {
+        if (cutOffNs == 0 || (timeNs > cutOffNs && cameAfterItsCutOff(account))) {
+            doubtIfEarlier(account, timeNs);
+        }
+    }
+
+    /** Whether positions have come with no cut-off since one was last sent for the account. */
+    private boolean cameAfterItsCutOff(int account) {
+        return of(account).loadedNs > of(account).statedNs && hasOneCutOff();
+    }
+
+    private boolean hasOneCutOff() {
+        return state.versions.has(RuleChange.ONE_CUT_OFF_FOR_AN_OPENING);
+    }
+
+    /** The latest time that a trade or cash which is booked now can really have. */
+    public long latestCredibleNs() {
+        long entryNs = state.progress.entryTimeNs();
+        return entryNs == 0 || !state.versions.has(RuleChange.TIMES_AHEAD_FLAGGED)
+                ? Long.MAX_VALUE
+                : Math.max(entryNs, state.calendar.bodyNs()) + CREDIBLE_LEAD_NS;
+    }
+
+    /** It has happened already, so a statement, split or dividend from before its stated time may be from after it. */
+    private void doubtIfAhead(int account, long timeNs) {
+        if (timeNs > latestCredibleNs()) {
+            widen(account, new Untimed(0, timeNs));
+            doubt(account, 1, DOUBT.withDetail(Wording.DATED_AHEAD));
+            state.doubts.raise(account, DOUBT.withDetail(Wording.DATED_AHEAD));
+        }
+    }
+
+    /** The time from which statements have this cash. A balance that it opens is as old as the account's opening. */
+    public long postedNs(int account, CashMovement cash, long timeNs) {
+        return cash.timeNs() == 0 && hasOneCutOff() && wouldOpen(account, state.instruments.currencyId(cash.currency()))
+                ? 0
+                : timeNs;
     }
 
     /** Follows each booked cash movement. Before any statement, the first in a foreign currency opens that balance. */
     public void moved(int account, int currency, boolean hasTime) {
-        if (state.versions.has(RuleChange.EVERY_UNDATED_INPUT) && !opensBalance(account, currency) && !hasTime) {
+        if (!state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
+            return;
+        }
+        if (wouldOpen(account, currency)) {
+            List<Long> opened = Objects.requireNonNullElse(openedCurrencies.get(account), List.of());
+            openedCurrencies.put(
+                    account,
+                    Stream.concat(opened.stream(), Stream.of((long) currency)).toList());
+            if (!hasTime && hasOneCutOff()) {
+                state.history.openedForeignBalance(account, state.postings.presentNs());
+                state.cutOffs.pastChanged(account, state.progress.position());
+                openedWithCash(account);
+            }
+        } else if (!hasTime) {
             mayBeFrom(account, new Untimed(0, state.postings.presentNs()));
         }
     }
 
-    private boolean opensBalance(int account, int currency) {
+    private boolean wouldOpen(int account, int currency) {
         List<Long> opened = openedCurrencies.get(account);
-        if (opened == null && state.cutOffs.of(account).tradesNs() == 0) {
-            opened = List.of();
-        }
-        if (currency == Terms.USD || opened == null || opened.contains((long) currency)) {
-            return false;
-        }
-        openedCurrencies.put(
-                account,
-                Stream.concat(opened.stream(), Stream.of((long) currency)).toList());
-        return true;
+        return currency != Terms.USD
+                && (opened == null ? state.cutOffs.of(account).tradesNs() == 0 : !opened.contains((long) currency));
     }
 
     /** A statement that had the new shares before a split with no time came has booked them as a break. */
     public Verdict judged(Split split, Verdict verdict) {
         Split saved = verdict.outcome() == Outcome.SAVED ? state.calendar.find(split) : null;
         if (saved != null && saved.undated()) {
+            state.statedActions.splitWithNoTime(state.names.instruments().id(split.instrument()), saved.effectiveNs());
             state.bookedBreaks
                     .accountsWithBreaksIn(state.names.instruments().id(split.instrument()))
                     .forEach(account -> mayBeFrom(account, new Untimed(0, state.postings.presentNs())));
@@ -149,13 +209,19 @@ public final class UndatedOpenings {
 
     public void split(int instrument, long effectiveNs) {
         if (effectiveNs < latestLoadNs) {
-            holders.forEach(instrument, account -> traded(account, effectiveNs));
+            holders.forEach(
+                    instrument,
+                    account -> doubtIfUncovered(
+                            account, effectiveNs, state.cutOffs.of(account).tradesNs()));
         }
     }
 
     public void paidDividend(int instrument, long exTimeNs) {
         if (exTimeNs < latestLoadNs) {
-            holders.forEach(instrument, account -> paid(account, exTimeNs));
+            holders.forEach(
+                    instrument,
+                    account -> doubtIfUncovered(
+                            account, exTimeNs, state.cutOffs.of(account).cashNs()));
         }
     }
 
@@ -174,7 +240,8 @@ public final class UndatedOpenings {
         }
         if (isInForce()) {
             Known old = of(account);
-            times.put(account, new Known(old.loadedNs, state.progress.timeNs(), old.doubtedFromNs, old.untimed));
+            long statedNs = Math.max(state.progress.timeNs(), hasOneCutOff() ? old.loadedNs : 0);
+            times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed));
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
                 doubt(account, cutOff.timeNs());
             } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs) {
@@ -184,6 +251,10 @@ public final class UndatedOpenings {
     }
 
     public Verdict take(UnknownTime time) {
+        if (time.ofPositions()) {
+            undatedPositionsFollow(state.names.accounts().id(time.account()));
+            return Verdict.SAVED;
+        }
         state.undatedFills.note(time);
         if (state.versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME)) {
             state.times.noteGiven(state.names.accounts().intern(time.account()), time.givenNs());
@@ -192,13 +263,35 @@ public final class UndatedOpenings {
         return Verdict.SAVED;
     }
 
-    private void mayBeFrom(int account, Untimed time) {
+    /** They may be from any time between the account's cut-off and now. With no cut-off, each row says as much itself. */
+    private void undatedPositionsFollow(int account) {
+        if (account != Names.UNKNOWN
+                && hasOneCutOff()
+                && state.cutOffs.of(account).tradesNs() != 0
+                && !state.history.of(account).isReconciled()) {
+            loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
+        }
+    }
+
+    /** A statement from between these times may have a trade that was changed while it waited, and so can't be taken back. */
+    public void amendedInSuspense(int account, long tradeNs) {
+        if (state.history.isKept()) {
+            widen(account, new Untimed(tradeNs, state.postings.presentNs()));
+        }
+    }
+
+    private void widen(int account, Untimed time) {
         long cutOffNs = state.cutOffs.of(account).tradesNs();
         Known old = of(account);
         Untimed open = old.untimed.givenNs > cutOffNs ? old.untimed : new Untimed(Long.MAX_VALUE, 0);
         Untimed both =
                 new Untimed(Math.min(open.earliestNs, time.earliestNs()), Math.max(open.givenNs, time.givenNs()));
         times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both));
+    }
+
+    private void mayBeFrom(int account, Untimed time) {
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        widen(account, time);
         if (time.spans(cutOffNs)) {
             doubt(account, cutOffNs);
             if (state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
@@ -208,8 +301,17 @@ public final class UndatedOpenings {
         }
     }
 
-    /** An input with no time was left out of the comparison if it was dated later, so a break may be that very input. */
-    public void reconciled(int account, Closed closed, boolean hadBreaks) {
+    /**
+     * An input with no time was left out of the comparison if it was dated later, so a break may be that very input. The cash
+     * that opened a foreign balance was left in, though it may have been a wire from after the cut-off.
+     */
+    public void reconciled(int account, Closed closed, StatementAdjustment last) {
+        long foreignNs = state.history.of(account).foreignNs();
+        if (foreignNs > closed.tradesNs()
+                && last.cash().stream().anyMatch(line -> state.instruments.currencyId(line.currency()) != Terms.USD)) {
+            widen(account, new Untimed(0, foreignNs));
+        }
+        boolean hadBreaks = last.part() > 0 || last.hasBreaks();
         boolean isUnsure = of(account).untimed.spans(closed.tradesNs());
         if (isUnsure && hadBreaks) {
             doubt(account, closed.tradesNs());
@@ -227,8 +329,11 @@ public final class UndatedOpenings {
     }
 
     private void loaded(int account) {
+        loaded(account, state.progress.timeNs());
+    }
+
+    private void loaded(int account, long nowNs) {
         Known old = of(account);
-        long nowNs = state.progress.timeNs();
         if (nowNs > old.loadedNs) {
             times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed));
             latestLoadNs = Math.max(latestLoadNs, nowNs);
@@ -244,9 +349,13 @@ public final class UndatedOpenings {
     }
 
     private void doubt(int account, long timeNs) {
+        doubt(account, timeNs, DOUBT);
+    }
+
+    private void doubt(int account, long timeNs, StoredReason reason) {
         Known old = of(account);
         if (!old.isDoubted()) {
-            state.doubts.raise(account, DOUBT);
+            state.doubts.raise(account, reason);
         }
         if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
             times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed));

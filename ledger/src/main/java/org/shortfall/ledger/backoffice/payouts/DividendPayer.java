@@ -54,11 +54,17 @@ public final class DividendPayer {
     private final Dividends dividends;
     private final Effects effects;
 
+    /** What {@link #accrueEarlier} left out, and where. It counts only in the same activation, so it is not stored. */
+    private List<Entry> onSettled = List.of();
+
+    private long accruedAt;
+
     public DividendPayer(Sections state, Effects effects) {
         this.state = state;
         dividends = state.dividends;
         this.effects = effects;
         state.versions.onActivation(RuleChange.ACCRUED_DIVIDENDS, this::accrueEarlier);
+        state.versions.onActivation(RuleChange.WHAT_A_STATEMENT_MAY_INCLUDE, this::accrueOnSettled);
     }
 
     /** A statement may lack a dividend from before the upgrade too, unless one has covered it already. */
@@ -68,6 +74,19 @@ public final class DividendPayer {
                 .map(dividend -> Objects.requireNonNull(dividends.find(dividend.id())))
                 .toList();
         pay(recent, false, false);
+        onSettled = recent.stream()
+                .filter(entry -> state.adjustments.isSettled(entry.instrument()))
+                .toList();
+        accruedAt = state.progress.position();
+    }
+
+    /** Version 4 passed over the lots that had been settled. A shard that skips that version has had no statement since. */
+    private void accrueOnSettled() {
+        for (Entry entry : accruedAt == state.progress.position() ? onSettled : List.<Entry>of()) {
+            effects.toHolders(new BookEffect.DividendOnSettled(
+                    payment(entry.instrument(), List.of(entry.dividend()), false, false),
+                    state.statements.cutOffsOver(entry.dividend().exTimeNs())));
+        }
     }
 
     /** One whose time has passed is paid at once, so that its acknowledgement covers the cash. */
@@ -241,6 +260,7 @@ public final class DividendPayer {
             doubtIfTooLate(entry);
             doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
+            state.statedActions.paid(entry.instrument(), entry.dividend());
             new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
         }
     }
@@ -251,14 +271,11 @@ public final class DividendPayer {
             return;
         }
         int currency = state.instruments.get(entry.instrument()).terms().currency();
-        Map<Integer, BigDecimal> breaks = state.bookedBreaks.ofCashSince(dividend.exTimeNs(), currency);
-        if (breaks.isEmpty()) {
+        BookEffect.LackedDividend.Judge judge =
+                state.statedActions.judgeOf(entry.instrument(), dividend.exTimeNs(), currency);
+        if (judge == null) {
             return;
         }
-        // A comparison that has yet to be booked may have found this dividend as a break.
-        breaks.keySet().stream()
-                .filter(account -> state.cutOffs.of(account).parts() == 0)
-                .forEach(account -> state.cutOffs.pastChanged(account, state.progress.position()));
         BitSet paying = new BitSet();
         paying.set(entry.instrument());
         effects.toHolders(new BookEffect.LackedDividend(
@@ -266,7 +283,8 @@ public final class DividendPayer {
                 dividend,
                 dividends.valued(entry.instrument(), new DividendTotals(List.of(dividend))),
                 currency,
-                breaks,
+                judge,
+                state.statedActions.doubt(Reason.Cause.DIVIDEND_TWICE, entry.instrument(), dividend.exTimeNs()),
                 state.recentFills.since(dividend.exTimeNs(), paying)));
     }
 

@@ -54,6 +54,9 @@ public final class Dividends implements Section {
     private final Map<Integer, NavigableSet<Entry>> byInstrument = new HashMap<>();
     private long latestPaidNs = Long.MIN_VALUE;
 
+    /** Worked out when first asked for, and dropped when any instrument pays again. */
+    private @Nullable Map<Integer, String> payers;
+
     public Dividends(Sections state) {
         this.state = state;
         state.versions.onActivation(
@@ -113,7 +116,7 @@ public final class Dividends implements Section {
     }
 
     /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */
-    public @Nullable AccountEffect accrualOf(int instrument, long millionths, long timeNs) {
+    public AccountEffect.@Nullable Accrued accrualOf(int instrument, long millionths, long timeNs) {
         if (!anyPaidAfter(timeNs)
                 || timeNs >= latestPaidNs(instrument)
                 || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
@@ -123,7 +126,8 @@ public final class Dividends implements Section {
         List<Dividend> owed = all.subList(Math.max(0, all.size() - MOST_UNPAID), all.size()).stream()
                 .filter(dividend -> dividend.exTimeNs() > timeNs)
                 .toList();
-        return new AccountEffect.Accrued(instrument, owed, paidOn(instrument), millionths, timeNs);
+        return new AccountEffect.Accrued(
+                instrument, owed, paidOn(instrument), millionths, timeNs, state.history.isKept());
     }
 
     public boolean anyToComeOf(int instrument) {
@@ -165,6 +169,7 @@ public final class Dividends implements Section {
                 : all.size();
         all.add(place, entry.dividend);
         totals.remove(entry.instrument);
+        payers = null;
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
 
@@ -217,6 +222,16 @@ public final class Dividends implements Section {
                 amounts,
                 state.instruments.get(instrument).terms().multiplier(),
                 state.adjustments.of(instrument).splits());
+    }
+
+    /** The name under which each instrument paid its latest. Any thread may read it. */
+    public Map<Integer, String> payers() {
+        if (payers == null) {
+            payers = paidByInstrument.keySet().stream()
+                    .collect(Collectors.toUnmodifiableMap(
+                            id -> id, id -> paid(id).getLast().instrument()));
+        }
+        return payers;
     }
 
     /** By instrument, for each that has paid any. */

@@ -37,7 +37,16 @@ public final class UndatedPrices implements Section {
     boolean repeatsADoubt(int id, Tick tick) {
         return tick.undated()
                 && tick.price() == state.instruments.latestTick(id).price()
+                && !isOpeningPriceAfterDividend(id)
                 && state.doubts.isOnInstrument(id, Reason.Cause.UNDATED_PRICE);
+    }
+
+    /** The first price that is sent for it is then in doubt by itself, and the next may end that. */
+    private boolean isOpeningPriceAfterDividend(int id) {
+        return state.instruments.latestTick(id).timeNs() == ListedInstrument.NEVER_TICKED
+                && state.dividends.latestPaidNs(id) != 0
+                && isPricedByHand(id)
+                && state.versions.has(RuleChange.OPENING_PRICES_IN_DOUBT);
     }
 
     /**
@@ -104,7 +113,8 @@ public final class UndatedPrices implements Section {
 
     public void paid(int id, Dividend dividend, boolean isLarge) {
         long timeNs = state.instruments.latestTick(id).timeNs();
-        boolean isUndated = (isLarge && timeNs == ListedInstrument.NEVER_TICKED)
+        boolean isUndated = ((isLarge || state.versions.has(RuleChange.OPENING_PRICES_IN_DOUBT))
+                        && timeNs == ListedInstrument.NEVER_TICKED)
                 || (timeNs >= dividend.exTimeNs() && sentNs.getOrDefault(id, 0L) == timeNs);
         if (isInForce() && isUndated && isPricedByHand(id)) {
             doubt(id);

@@ -36,6 +36,7 @@ public final class DatedPostings implements Section {
     private static final int PAYMENT = 2;
     private static final int SETTLEMENT = 3;
     private static final int LATE_PAYMENT = 4;
+    private static final int REDEFINITION = 5;
 
     /** A change to an account. */
     public sealed interface Posting {
@@ -91,6 +92,7 @@ public final class DatedPostings implements Section {
     private final Sections state;
     private final Queue<Posting> latest = new ArrayDeque<>();
     private final Map<Integer, Long> settledNs = new TreeMap<>();
+    private final Map<Integer, Long> redefinedNs = new TreeMap<>();
     private long forgottenUntilNs;
     private @Nullable Consumer<Posting> follower;
 
@@ -144,17 +146,43 @@ public final class DatedPostings implements Section {
         }
     }
 
+    /** Its kind, multiplier or currency has changed, so what its earlier trades paid is no longer known. */
+    public void redefined(int instrument) {
+        if (state.history.isKept()) {
+            redefinedNs.put(instrument, presentNs());
+        }
+    }
+
+    public BitSet redefinedAfter(long cutOffNs) {
+        BitSet instruments = new BitSet();
+        redefinedNs.forEach((id, timeNs) -> instruments.set(id, timeNs > cutOffNs));
+        return instruments;
+    }
+
     /** Drops these instruments' settlements and amendments, and returns the latest time among them. */
     public long forget(BitSet instruments) {
         long latestNs = 0;
         for (int id = instruments.nextSetBit(0); id >= 0; id = instruments.nextSetBit(id + 1)) {
             latestNs = Math.max(latestNs, Objects.requireNonNullElse(settledNs.remove(id), 0L));
+            redefinedNs.remove(id);
         }
         Predicate<Posting> concerned =
                 posting -> posting instanceof Amended amended && instruments.get(amended.trade.instrument);
         latestNs = latest.stream().filter(concerned).mapToLong(Posting::timeNs).reduce(latestNs, Math::max);
         latest.removeIf(concerned);
         return latestNs;
+    }
+
+    /** Those of the latest cash movements that are dated at this time or later. */
+    List<Paid> paidSince(long timeNs) {
+        return latest.stream()
+                .<Paid>mapMulti((posting, sink) -> {
+                    if ((posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
+                            && paid.timeNs >= timeNs) {
+                        sink.accept(paid);
+                    }
+                })
+                .toList();
     }
 
     public Map<Integer, Long> settlementTimes() {
@@ -190,6 +218,8 @@ public final class DatedPostings implements Section {
         }
         settledNs.forEach(
                 (id, timeNs) -> first.add(out -> out.u8(SETTLEMENT).varint(id).i64(timeNs)));
+        redefinedNs.forEach(
+                (id, timeNs) -> first.add(out -> out.u8(REDEFINITION).varint(id).i64(timeNs)));
         List<Posting> postings = List.copyOf(latest);
         return new Items(first.size() + postings.size(), (out, index) -> {
             if (index < first.size()) {
@@ -230,6 +260,7 @@ public final class DatedPostings implements Section {
         switch (in.u8()) {
             case FORGOTTEN -> forgottenUntilNs = in.i64();
             case SETTLEMENT -> settledNs.put((int) in.varint(), in.i64());
+            case REDEFINITION -> redefinedNs.put((int) in.varint(), in.i64());
             case TRADE ->
                 latest.add(new Amended(
                         new Traded(

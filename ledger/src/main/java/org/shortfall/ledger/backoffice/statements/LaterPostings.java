@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.statements;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,11 @@ import org.shortfall.margin.accounts.PastLot;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
 import org.shortfall.protocol.service.Inventory;
@@ -51,6 +54,11 @@ public final class LaterPostings implements PostingSink {
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
     private final Map<Integer, List<Traded>> amendments = new HashMap<>();
     private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
+    private final BitSet redefined;
+
+    /** The accounts that {@link #undo} may not take back exactly. */
+    private final BitSet inexact = new BitSet();
+
     private boolean hasInstruments;
 
     public LaterPostings(
@@ -60,7 +68,9 @@ public final class LaterPostings implements PostingSink {
             Map<Integer, Adjustment> adjustments,
             Map<Integer, Long> settledNs,
             Map<Integer, PaidDividends> dividends,
+            BitSet redefined,
             InstrumentNames names) {
+        this.redefined = redefined;
         this.dividends = dividends;
         this.names = names;
         this.cutOffNs = cutOffNs;
@@ -129,6 +139,9 @@ public final class LaterPostings implements PostingSink {
                 recorded.millionths(),
                 recorded.price(),
                 recorded.timeNs());
+        if (redefined.get(recorded.instrument()) || hasMerged(trade.instrument())) {
+            inexact.set(trade.account());
+        }
         SplitHistory splits = adjustmentOf(trade.instrument()).splits();
         if (splits == null || splits.eraAt(trade.timeNs()) == splits.presentEra()) {
             net.fill(trade.account(), trade.book(), trade.instrument(), trade.millionths(), trade.price());
@@ -142,16 +155,23 @@ public final class LaterPostings implements PostingSink {
         }
     }
 
+    /** Whether the stock has bought or been bought since the cut-off. */
+    public boolean hasMerged(int instrument) {
+        return names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs);
+    }
+
+    /** Whether a merger or a change of terms may have left a difference in what {@link #undo} made of the account. */
+    public boolean isInexact(int account) {
+        return inexact.get(account);
+    }
+
     /** The account's later busts and corrections, as a statement that knew of them would count them. */
     public List<Inventory.Amendment> amendmentsOf(int account, Names books) {
         Stream<Inventory.Amendment> cash = paidLate.getOrDefault(account, List.of()).stream()
-                .map(paid -> {
-                    String currency = nameOfCurrency(paid.currency());
-                    return new Inventory.Amendment("", currency, BigDecimal.ZERO, currency, paid.amount());
-                });
+                .map(paid -> ofCash(nameOfCurrency(paid.currency()), paid.amount()));
         return Stream.concat(
                         amendments.getOrDefault(account, List.of()).stream()
-                                .map(trade -> asOfTheCutOff(trade, books.name(trade.book()))),
+                                .flatMap(trade -> asOfTheCutOff(trade, books.name(trade.book()))),
                         cash)
                 .toList();
     }
@@ -160,7 +180,11 @@ public final class LaterPostings implements PostingSink {
         return currency == Terms.USD ? Instrument.BASE_CURRENCY : names.name(currency);
     }
 
-    private Inventory.Amendment asOfTheCutOff(Traded trade, String book) {
+    private static Inventory.Amendment ofCash(String currency, BigDecimal amount) {
+        return new Inventory.Amendment("", currency, BigDecimal.ZERO, currency, amount);
+    }
+
+    private Stream<Inventory.Amendment> asOfTheCutOff(Traded trade, String book) {
         int instrument = names.survivor(trade.instrument());
         Terms terms = market.listing(instrument).terms();
         Adjustment adjustment = adjustmentOf(instrument);
@@ -177,7 +201,11 @@ public final class LaterPostings implements PostingSink {
             cash = cash.add(adjustment.settlement().proceeds(quantity));
             quantity = BigDecimal.ZERO;
         }
-        return new Inventory.Amendment(book, names.name(instrument), quantity, nameOfCurrency(terms.currency()), cash);
+        String currency = nameOfCurrency(terms.currency());
+        return terms.kind() == Kind.FX
+                ? Stream.of(ofCash(names.name(instrument), Rules.units(terms, quantity)), ofCash(currency, cash))
+                : Stream.of(
+                        new Inventory.Amendment(book, names.nameAt(instrument, cutOffNs), quantity, currency, cash));
     }
 
     public boolean wasSettled(int instrument) {
@@ -199,7 +227,14 @@ public final class LaterPostings implements PostingSink {
         if (net.hasAccount(account)) {
             undoPostings(account, scratch, copy);
         }
-        undoSplits(scratch, copy);
+        undoSplits(account, scratch, copy);
+        for (Lot lot : scratch.holdings(copy).lots()) {
+            if (market.listing(lot.instrument()).terms().kind() == Kind.FX) {
+                BigDecimal units = Rules.units(market.listing(lot.instrument()).terms(), lot.quantity());
+                add(scratch, copy, lot, lot.quantity().negate());
+                scratch.addCash(copy, lot.instrument(), units);
+            }
+        }
         if (!dividends.isEmpty()) {
             scratch.holdings(copy)
                     .lots()
@@ -240,7 +275,8 @@ public final class LaterPostings implements PostingSink {
     }
 
     /** With every later trade gone, a lot that a later split converted is just what it was before that split. */
-    private void undoSplits(Book scratch, int copy) {
+    private void undoSplits(int account, Book scratch, int copy) {
+        List<Lot> fromMergers = new ArrayList<>();
         for (PastLot past : scratch.history().pastLots(copy)) {
             SplitHistory splits = adjustmentOf(past.instrument()).splits();
             if (splits != null && past.split() >= splits.eraAt(cutOffNs)) {
@@ -248,8 +284,19 @@ public final class LaterPostings implements PostingSink {
                 if (past.split() == splits.eraAt(cutOffNs)) {
                     scratch.setQuantity(copy, past.book(), past.instrument(), past.quantity());
                 }
+                if (past.split() == splits.presentEra() - 1 && !names.survives(past.instrument())) {
+                    BigDecimal moved = splits.quantityAt(
+                            Long.MAX_VALUE,
+                            past.quantity(),
+                            splits.conversions().getLast().effectiveNs() - 1);
+                    fromMergers.add(new Lot(names.survivor(past.instrument()), past.book(), moved));
+                    inexact.set(account);
+                }
+            } else if (splits != null) {
+                payouts(past.instrument()).takeBackRounding(scratch, copy, past);
             }
         }
+        fromMergers.forEach(lot -> add(scratch, copy, lot, lot.quantity().negate()));
     }
 
     private static void add(Book scratch, int copy, Lot lot, BigDecimal change) {

@@ -1,13 +1,17 @@
 package org.shortfall.ledger.backoffice.statements;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
+import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Amendment;
@@ -19,7 +23,7 @@ import org.shortfall.model.Trade;
 public record StatedTrades(Sections state) {
     /**
      * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
-     * had a break that this amendment would explain. Another break that is large enough may include it, so
+     * had a break that this amendment would explain. Any other break may include it, so
      * the amendment is then booked, and flagged.
      *
      * @param corrected null for a bust
@@ -29,10 +33,16 @@ public record StatedTrades(Sections state) {
         Trade booked = root.booked();
         long timeNs = root.original().timeNs();
         if (!state.cutOffs.coversTrade(account, timeNs)) {
+            if (booked != null && state.suspense.holdsLike(booked)) {
+                state.undated.amendedInSuspense(account, timeNs);
+            }
             return false;
         }
         boolean isWithheld =
                 booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
+        if (!isWithheld) {
+            state.history.setAmended(account, state.postings.presentNs());
+        }
         if (isWithheld || mayBeInABreak(account, Objects.requireNonNull(booked), corrected, timeNs)) {
             StoredReason reason = Repeats.reason(
                     isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
@@ -43,6 +53,35 @@ public record StatedTrades(Sections state) {
         return isWithheld;
     }
 
+    /**
+     * An operator says that the statement has this trade. It may have it in place of a busted one, which leaves no break, or
+     * without a correction that came while the trade waited.
+     */
+    void dismissing(int account, Trade trade) {
+        if (state.reports.get(trade.id()) instanceof Kept.Root root
+                && !root.rank().equals(Rank.ORIGINAL)) {
+            state.history.setAmended(account, state.postings.presentNs());
+        }
+        state.history.hadUnbookedTrade(account);
+        if (state.history.of(account).amendedNs() != 0) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.BUST_AFTER_STATEMENT).withDetail(Wording.REBOOKED_IN_STATEMENT));
+        }
+    }
+
+    /** A statement from after the amendments has taken out whatever counted twice. */
+    void reconciled(int account, Closed closed) {
+        long amendedNs = state.history.of(account).amendedNs();
+        if (amendedNs != 0 && closed.coversCash(amendedNs)) {
+            state.history.setAmended(account, 0);
+            List.copyOf(state.doubts.onAccounts.allOf(account)).stream()
+                    .map(AccountDoubts.Open::stored)
+                    .filter(doubt -> doubt.cause() == Reason.Cause.BUST_AFTER_STATEMENT)
+                    .forEach(doubt -> state.doubts.end(account, doubt.cause(), doubt.input()));
+        }
+    }
+
     private boolean explainsABreak(int account, Trade booked, @Nullable Trade corrected) {
         int instrument = instrumentOf(booked);
         return state.bookedBreaks.include(
@@ -51,6 +90,9 @@ public record StatedTrades(Sections state) {
 
     /** A correction that changes the instrument takes one trade out and puts another in. */
     private boolean mayBeInABreak(int account, Trade booked, @Nullable Trade corrected, long timeNs) {
+        if (state.history.isKept()) {
+            return state.history.of(account).brokenNs() >= timeNs;
+        }
         BigDecimal dollars = corrected == null ? costOf(booked) : costOf(booked).subtract(costOf(corrected));
         return Stream.of(booked, corrected == null ? booked : corrected)
                 .map(this::instrumentOf)

@@ -1,7 +1,9 @@
 package org.shortfall.ledger.backoffice.statements;
 
 import java.util.List;
+import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.core.Verdict;
@@ -12,11 +14,13 @@ import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
@@ -26,6 +30,7 @@ import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Times;
+import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
 
 /**
@@ -56,6 +61,9 @@ public final class Statements {
         if (timeNs > state.calendar.bodyNs() + CutOffs.CLOCK_SKEW_NS) {
             return Verdict.refused("the cut-off " + Times.toInstant(timeNs) + " is in the future");
         }
+        if (cutOff.trial() && state.names.accounts().id(cutOff.account()) == Names.UNKNOWN) {
+            return Verdict.SAVED;
+        }
         int account = state.names.accounts().intern(cutOff.account());
         Closed old = state.cutOffs.of(account);
         long openedNs = old.tradesNs() != 0 ? old.tradesNs() : state.undated.loadedNs(account);
@@ -63,6 +71,12 @@ public final class Statements {
             return Verdict.refused(
                     "account %s has positions from %s or earlier: use 'shortfall reconcile' for a later statement"
                             .formatted(cutOff.account(), Times.toInstant(openedNs)));
+        } else if (cutOff.opening() && contradictsOpening(account, timeNs)) {
+            return Verdict.refused(
+                    "account %s opens as of %s: give its cash and positions that one cut-off, and use 'shortfall reconcile' for a later statement"
+                            .formatted(cutOff.account(), Times.toInstant(old.tradesNs())));
+        } else if (cutOff.trial()) {
+            return Verdict.SAVED;
         }
         state.undated.stated(account, cutOff);
         long cashNs = cutOff.withCash() ? Math.max(timeNs, old.cashNs()) : old.cashNs();
@@ -70,11 +84,36 @@ public final class Statements {
             return Verdict.DUPLICATE;
         }
         state.bookedBreaks.closed(account, timeNs);
+        state.history.closing(account, cutOff, hasBegun(account));
         state.lateDeliveries.remove(account);
         state.cutOffs.set(
                 account,
                 new Closed(
                         Math.max(timeNs, old.tradesNs()), cashNs, state.progress.position(), 0, 0, old.halfAdjusted()));
+        return Verdict.SAVED;
+    }
+
+    /** Whatever happened between the two would be in one part of the opening and not in the other. */
+    private boolean contradictsOpening(int account, long timeNs) {
+        long openedNs = state.cutOffs.of(account).tradesNs();
+        return openedNs != 0
+                && state.versions.has(RuleChange.ONE_CUT_OFF_FOR_AN_OPENING)
+                && !state.history.of(account).isReconciled()
+                && (timeNs < openedNs || (timeNs > openedNs && state.openingCash.hasAny(account)));
+    }
+
+    /** {@code others} ends whatever else the position raised. */
+    public Verdict dismiss(Dismissal dismissal, Function<Dismissal, Verdict> others) {
+        int account = state.names.accounts().id(dismissal.account());
+        Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
+        if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
+            new StatedTrades(state).dismissing(account, trade);
+        }
+        Verdict verdict = others.apply(dismissal);
+        if (!verdict.holds() || !state.history.isKept() || !state.accounts.isDefined(account)) {
+            return verdict;
+        }
+        effects.judged(account, new Judgement.Dismissed(dismissal.position(), verdict.outcome()));
         return Verdict.SAVED;
     }
 
@@ -113,6 +152,7 @@ public final class Statements {
         }
         adjustment.positions().forEach(line -> book(account, line, adjustment.cutOffNs()));
         state.bookedBreaks.booked(account, adjustment);
+        state.history.booked(account, adjustment);
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
         List<Accrual> paid = adjustment.paidDividends();
         if (paid != null) {
@@ -131,11 +171,9 @@ public final class Statements {
             state.doubts.end(account, HALF_ADJUSTED.cause(), HALF_ADJUSTED.input());
             state.loads.end(account);
             state.newAccounts.stopWaiting(account);
-            boolean hadBreaks = adjustment.part() > 0
-                    || !adjustment.cash().isEmpty()
-                    || adjustment.positions().stream()
-                            .anyMatch(line -> line.change().signum() != 0);
-            state.undated.reconciled(account, closed, hadBreaks);
+            state.undated.reconciled(account, closed, adjustment);
+            new StatedTrades(state).reconciled(account, closed);
+            state.statedActions.reconciled(account, closed);
         } else {
             state.doubts.raise(account, HALF_ADJUSTED);
         }
@@ -149,6 +187,7 @@ public final class Statements {
         boolean isFuture = state.instruments.get(instrument).terms().kind() == Kind.FUTURE;
         if (line.change().signum() != 0) {
             trades.trade(account, book, instrument, line.change().millionths(), isFuture ? line.price() : 0, cutOffNs);
+            state.statedActions.stated(account, instrument, cutOffNs, false);
         }
         if (isFuture) {
             new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);

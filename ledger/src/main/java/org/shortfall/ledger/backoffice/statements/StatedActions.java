@@ -1,0 +1,208 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.BookEffect.LackedDividend;
+import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
+import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.snapshot.ByAccount;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.LotHistory;
+import org.shortfall.margin.accounts.NotedDoubt;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Reason;
+
+/**
+ * Splits and dividends that may also be in an opening, a statement or a cash movement. This chooses the accounts whose past leaves
+ * that open. Their workers, which know what they held, note the doubts.
+ */
+public record StatedActions(Sections state, Effects effects) {
+    /** A split with no time may have taken effect this long before it was sent. */
+    private static final long UNDATED_SPLIT_NS = Duration.ofDays(7).toNanos();
+
+    /** From the close at 16:00 to the end of the day. */
+    private static final long EVENING_NS = Duration.ofHours(8).toNanos();
+
+    /** Every time zone is a whole number of these from UTC. */
+    private static final long ZONE_STEP_NS = Duration.ofMinutes(15).toNanos();
+
+    /** A date alone gives the last nanosecond of its day, but its file may have been cut at the close. */
+    private static boolean isInTheEvening(long timeNs, long cutOffNs) {
+        return (cutOffNs + 1) % ZONE_STEP_NS == 0 && timeNs <= cutOffNs && timeNs > cutOffNs + 1 - EVENING_NS;
+    }
+
+    /** Follows each cash movement. One of just a dividend's amount may be its payment, or may not. */
+    public void moved(Paid cash) {
+        if (state.dividends.anyPaidAfter(cash.timeNs() - Accrual.LONGEST_NS)) {
+            effects.toAccount(
+                    cash.account(),
+                    state.history.isKept()
+                            ? new AccountEffect.MayPayDividend(
+                                    cash.currency(),
+                                    cash.amount(),
+                                    cash.timeNs(),
+                                    state.dividends.payers(),
+                                    state.progress.position())
+                            : new AccountEffect.AccrualPaid(cash.amount(), cash.timeNs()));
+        }
+    }
+
+    /** Follows each dividend that is paid. Its payment may have come first. */
+    public void paid(int instrument, Dividend dividend) {
+        if (!state.history.isKept()) {
+            return;
+        }
+        long exTimeNs = dividend.exTimeNs();
+        BitSet only = new BitSet();
+        only.set(instrument);
+        doubtHolders(
+                instrument,
+                only,
+                exTimeNs,
+                account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
+        List<BookEffect.Payment> since = state.postings.paidSince(exTimeNs).stream()
+                .filter(cash -> state.ownership.owns(cash.account()))
+                .map(cash -> new BookEffect.Payment(cash.account(), cash.currency(), cash.amount(), cash.timeNs()))
+                .toList();
+        if (!since.isEmpty()) {
+            effects.toHolders(
+                    new BookEffect.EarlierPayments(since, doubt(Reason.Cause.DIVIDEND_TWICE, instrument, exTimeNs)));
+        }
+    }
+
+    /** For a dividend that comes after some statements that cover it, or null if no account has had one. */
+    public LackedDividend.@Nullable Judge judgeOf(int instrument, long exTimeNs, int currency) {
+        if (!state.history.isKept()) {
+            Map<Integer, BigDecimal> sizes = state.bookedBreaks.ofCashSince(exTimeNs, currency);
+            voidComparisons(sizes.keySet().stream().mapToInt(Integer::intValue));
+            return sizes.isEmpty()
+                    ? null
+                    : (account, amount) -> sizes.containsKey(account)
+                                    && sizes.get(account)
+                                                    .multiply(BigDecimal.TWO)
+                                                    .compareTo(amount.abs())
+                                            < 0
+                            ? Lack.LACKED
+                            : Lack.HAS_IT;
+        }
+        BitSet stated = accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
+                && state.history.of(account).openedNs() < exTimeNs);
+        voidComparisons(stated.stream());
+        ByAccount<Shown> history = state.history.accounts.copy();
+        return stated.isEmpty()
+                ? null
+                : (account, amount) -> {
+                    Shown shown = history.get(account);
+                    return stated.get(account) && shown != null
+                            ? lackOf(shown, exTimeNs, currency, amount)
+                            : Lack.HAS_IT;
+                };
+    }
+
+    private static Lack lackOf(Shown shown, long exTimeNs, int currency, BigDecimal amount) {
+        List<CashBreak> since = shown.cashBreaks().stream()
+                .filter(found -> found.cutOffNs() >= exTimeNs && (found.currency() == currency || !found.isKnown()))
+                .toList();
+        if (since.stream().anyMatch(found -> found.isKnown() && LotHistory.isToTheCent(found.amount(), amount))) {
+            return Lack.HAS_IT;
+        }
+        return since.isEmpty() ? Lack.LACKED : Lack.UNKNOWN;
+    }
+
+    /** A comparison that has yet to be booked may have found this dividend as a break. */
+    private void voidComparisons(IntStream accounts) {
+        accounts.filter(account -> state.cutOffs.of(account).parts() == 0)
+                .forEach(account -> state.cutOffs.pastChanged(account, state.progress.position()));
+    }
+
+    /** Follows each split of a stock and its options, which passed over the accounts whose cut-offs cover it. */
+    public void split(int stock, BitSet family, long effectiveNs) {
+        doubtHolders(
+                stock,
+                family,
+                effectiveNs,
+                account -> isInTheEvening(effectiveNs, state.cutOffs.of(account).tradesNs()));
+    }
+
+    private void doubtHolders(int instrument, BitSet held, long timeNs, IntPredicate chosen) {
+        if (state.history.isKept() && state.cutOffs.coversAny(timeNs)) {
+            doubtHolders(instrument, held, timeNs, accounts(chosen), false);
+        }
+    }
+
+    private void doubtHolders(int instrument, BitSet held, long timeNs, BitSet accounts, boolean onlyIfOpened) {
+        if (!accounts.isEmpty()) {
+            effects.toHolders(new BookEffect.DoubtedHolders(
+                    (BitSet) held.clone(),
+                    accounts,
+                    onlyIfOpened,
+                    doubt(Reason.Cause.UNCLEAR_ORDER, instrument, timeNs)));
+        }
+    }
+
+    /** Follows a split that came with no time. An opening of the last days may have the new shares already. */
+    public void splitWithNoTime(int stock, long effectiveNs) {
+        if (state.history.isKept()) {
+            BitSet family = new BitSet();
+            family.set(stock);
+            state.instruments.forEachOptionOn(stock, family::set);
+            BitSet lately = accounts(account -> {
+                long openedNs = state.history.of(account).openedNs();
+                return openedNs != 0 && openedNs > effectiveNs - UNDATED_SPLIT_NS;
+            });
+            doubtHolders(stock, family, effectiveNs, lately, true);
+        }
+    }
+
+    /** Follows a quantity that an opening or a statement has given, which is taken to have every action up to its cut-off. */
+    public void stated(int account, int instrument, long cutOffNs, boolean withDividends) {
+        if (!isInTheEvening(cutOffNs, cutOffNs) || !state.history.isKept()) {
+            return;
+        }
+        LongStream.concat(
+                        state.adjustments.of(instrument).conversions().stream().mapToLong(Conversion::effectiveNs),
+                        state.dividends.paid(instrument).stream()
+                                .filter(_ -> withDividends)
+                                .mapToLong(Dividend::exTimeNs))
+                .filter(timeNs -> isInTheEvening(timeNs, cutOffNs))
+                .forEach(timeNs -> effects.toAccount(
+                        account, new AccountEffect.Noted(doubt(Reason.Cause.UNCLEAR_ORDER, instrument, timeNs))));
+    }
+
+    /** Follows a whole statement, which has made the account right as of its cut-off. */
+    void reconciled(int account, Closed closed) {
+        if (state.history.isKept() && closed.coversCash(closed.tradesNs())) {
+            long cutOffNs = closed.tradesNs();
+            effects.toAccount(
+                    account,
+                    new AccountEffect.Reconciled(
+                            cutOffNs, timeNs -> timeNs <= cutOffNs && !isInTheEvening(timeNs, cutOffNs)));
+        }
+    }
+
+    public NotedDoubt doubt(Reason.Cause cause, int instrument, long timeNs) {
+        return new NotedDoubt(
+                cause, instrument, state.names.instruments().name(instrument), timeNs, state.progress.position());
+    }
+
+    private BitSet accounts(IntPredicate chosen) {
+        return IntStream.range(0, state.names.accounts().size())
+                .filter(chosen)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+}

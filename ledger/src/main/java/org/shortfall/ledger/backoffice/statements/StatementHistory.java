@@ -1,0 +1,165 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.snapshot.ByAccount;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * What all of an account's statements have shown, however long ago. Statements that agreed can't have included an input that
+ * the shard has yet to get. One with a break may have, whatever its size, as a break is the net of all differences.
+ */
+public final class StatementHistory {
+    /** Once there are more, the oldest that is kept stands for all up to its time, and is not known. */
+    private static final int MOST_CASH_BREAKS = 8;
+
+    /** The amount is zero if it is not known. */
+    public record CashBreak(long cutOffNs, int currency, BigDecimal amount) {
+        boolean isKnown() {
+            return amount.signum() != 0;
+        }
+    }
+
+    /**
+     * One account's. Each time is zero if there is none.
+     *
+     * @param openedNs up to when its opening has its cash
+     * @param isReconciled a statement has been booked, which gave all of its holdings
+     * @param brokenNs the cut-off of the latest statement that had what the shard lacked
+     * @param amendedNs when a trade from before a cut-off was last busted or corrected, until a statement is later
+     * @param foreignNs when a foreign balance was last opened by cash with no time
+     */
+    public record Shown(
+            long openedNs,
+            boolean isReconciled,
+            long brokenNs,
+            List<CashBreak> cashBreaks,
+            long amendedNs,
+            long foreignNs) {
+        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0);
+
+        private void write(ByteWriter out) {
+            out.varint(openedNs).bool(isReconciled).varint(brokenNs).varint(cashBreaks.size());
+            cashBreaks.forEach(each -> out.varint(each.cutOffNs)
+                    .signed(each.currency)
+                    .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray()));
+            out.varint(amendedNs).varint(foreignNs);
+        }
+
+        private static Shown read(ByteReader in) {
+            return new Shown(
+                    in.varint(),
+                    in.bool(),
+                    in.varint(),
+                    Stream.generate(() -> new CashBreak(
+                                    in.varint(),
+                                    (int) in.signed(),
+                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES)))
+                            .limit(in.varint())
+                            .toList(),
+                    in.varint(),
+                    in.varint());
+        }
+    }
+
+    public final ByAccount<Shown> accounts = new ByAccount<>(Shown::write, Shown::read);
+
+    private final Sections state;
+
+    public StatementHistory(Sections state) {
+        this.state = state;
+        state.versions.onActivation(RuleChange.WHAT_A_STATEMENT_MAY_INCLUDE, this::assumeBreaks);
+    }
+
+    /** Earlier versions kept too little to show that an account's statements agreed. */
+    private void assumeBreaks() {
+        for (int account = 0; account < state.names.accounts().size(); account++) {
+            Closed closed = state.cutOffs.of(account);
+            if (state.bookedBreaks.lines.get(account) != null) {
+                List<CashBreak> unknown = List.of(new CashBreak(closed.cashNs(), Terms.USD, BigDecimal.ZERO));
+                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0));
+            } else if (closed.tradesNs() != 0) {
+                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0));
+            }
+        }
+    }
+
+    public boolean isKept() {
+        return state.versions.has(RuleChange.WHAT_A_STATEMENT_MAY_INCLUDE);
+    }
+
+    public Shown of(int account) {
+        return Objects.requireNonNullElse(accounts.get(account), Shown.NOTHING);
+    }
+
+    private void put(int account, Shown shown) {
+        if (isKept()) {
+            accounts.put(account, shown);
+        }
+    }
+
+    /** Goes before a new cut-off is set. A statement opens an account that has held nothing yet. */
+    void closing(int account, CutOff cutOff, boolean hasBegun) {
+        Shown old = of(account);
+        long openedNs = old.openedNs;
+        if (cutOff.withCash() && (cutOff.opening() || !hasBegun)) {
+            openedNs = cutOff.timeNs();
+        } else if (cutOff.withCash() && state.cutOffs.of(account).cashNs() == 0) {
+            openedNs = Math.min(cutOff.timeNs(), state.undated.loadedNs(account));
+        }
+        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs));
+    }
+
+    void booked(int account, StatementAdjustment adjustment) {
+        Shown old = of(account);
+        long cutOffNs = adjustment.cutOffNs();
+        List<CashBreak> cash = new ArrayList<>(old.cashBreaks);
+        adjustment.cash().stream()
+                .filter(line -> line.change().signum() != 0)
+                .forEach(line -> cash.add(
+                        new CashBreak(cutOffNs, state.instruments.currencyId(line.currency()), line.change())));
+        while (cash.size() > MOST_CASH_BREAKS) {
+            cash.removeFirst();
+            cash.set(0, new CashBreak(cash.getFirst().cutOffNs, Terms.USD, BigDecimal.ZERO));
+        }
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled || adjustment.last(),
+                        // The breaks of one that is held back are not known.
+                        adjustment.hasBreaks() || !adjustment.last() ? cutOffNs : old.brokenNs,
+                        List.copyOf(cash),
+                        old.amendedNs,
+                        old.foreignNs));
+    }
+
+    /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
+    void hadUnbookedTrade(int account) {
+        Shown old = of(account);
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs));
+    }
+
+    void setAmended(int account, long timeNs) {
+        Shown old = of(account);
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs));
+    }
+
+    public void openedForeignBalance(int account, long timeNs) {
+        Shown old = of(account);
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs));
+    }
+}

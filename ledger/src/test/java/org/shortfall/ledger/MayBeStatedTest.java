@@ -1,0 +1,384 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.currency;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.BUST_AFTER_STATEMENT;
+import static org.shortfall.model.Reason.Cause.DIVIDEND_TWICE;
+import static org.shortfall.model.Reason.Cause.HALF_LOADED;
+import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
+import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
+import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.margin.rules.Reference;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Alias;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
+import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
+import org.shortfall.model.UnknownTime;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.service.Inventory;
+import org.shortfall.protocol.service.Query;
+
+/** What an opening or a statement may include is right, or flagged. Account A opens at hour 1, and it is now hour 500. */
+class MayBeStatedTest {
+    private static final long HOUR = 3600 * SECOND;
+    private static final Dividend DIVIDEND = new Dividend("d", 1, "X", ONE, 20 * HOUR);
+    private static final Fill FILL = new Fill("s", 1, "A", "", "Y", 10, 60 * ONE, 25 * HOUR);
+
+    private Desk desk = newDesk(Version.CURRENT);
+
+    private static Desk newDesk(Version version) {
+        Desk desk = new Desk(version, stock("X", 60), stock("Y", 60), currency("EUR", 2));
+        desk.clock(500 * 3600);
+        desk.rig.apply(CutOff.ofOpening("A", HOUR), account("A", 1000), new OpeningPosition("A", "", "X", 100));
+        return desk;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, USD, 30, true", "99, USD, 30, false", "100, EUR, 30, false", "100, USD, 10, false"})
+    void cashOfADividendsAmountIsFlaggedWhicheverComesFirst(long amount, String currency, long hour, boolean flagged) {
+        List<Input> inputs = List.of(DIVIDEND, cash(1, amount, currency, hour * HOUR));
+        for (List<Input> order : List.of(inputs, inputs.reversed())) {
+            desk = newDesk(Version.CURRENT);
+            order.forEach(desk::send);
+            desk.restart();
+
+            assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
+        }
+    }
+
+    @Test
+    void thatFlagIsListedAndOutlastsAStatementThatLacksJustTheDividend() {
+        desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
+        long raisedAt = position();
+        reconcile(40 * HOUR, 0);
+
+        assertThat(inventory(40 * HOUR).accounts().getFirst().dividends()).hasSize(1);
+        OpenDoubts open = desk.rig.await(done -> desk.rig.ledger.doubts(new Query.Doubts(100, 10, null), 0, done));
+        assertThat(open.list(List.of()).items())
+                .filteredOn(item -> item.reason().cause() == DIVIDEND_TWICE)
+                .singleElement()
+                .satisfies(item -> assertThat(item.position()).isEqualTo(raisedAt));
+        Dismissal dismissal = new Dismissal("A", raisedAt, "ann", "it is a wire");
+        assertThat(desk.rig.apply(dismissal, dismissal).outcomes()).containsExactly(SAVED, DUPLICATE);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aStatementThatHasBothEndsIt() {
+        desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+
+        reconcile(
+                40 * HOUR,
+                0,
+                new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1100, false", "100, 1100, false", "1, 1101, true", "60, 1160, true"})
+    void aDividendIsPaidHoweverManyStatementsLackedIt(long cashBreak, String cash, boolean flagged) {
+        desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 0), new OpeningPosition("B", "", "Y", 1));
+        reconcile(30 * HOUR, cashBreak);
+        reconcile(50 * HOUR, 0);
+        reconcile(490 * HOUR, 0);
+        desk.restart();
+        desk.send(DIVIDEND);
+
+        assertThat(desk.cash("A")).isEqualByComparingTo(cash);
+        assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
+        assertThat(causes("B")).isEmpty();
+    }
+
+    @Test
+    void anUnpaidDividendFollowsALateTradeThroughASplitsFraction() {
+        desk.rig.apply(new Split("s", 9, "X", 5, 4, 10 * HOUR, 500 * HOUR), DIVIDEND);
+        desk.fill("A", "X", 50, "60", 5 * 3600);
+
+        assertThat(inventory(30 * HOUR)
+                        .accounts()
+                        .getFirst()
+                        .dividends()
+                        .getFirst()
+                        .amount())
+                .isEqualByComparingTo("187");
+    }
+
+    @Test
+    void statementsFromBeforeTheUpgradeMayIncludeAnything() {
+        desk = newDesk(Version.V2);
+        desk.send(FILL);
+        reconcile(30 * HOUR, 600);
+        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.restart();
+        desk.rig.apply(new FillCorrection("s", 2, FILL, 10, 50 * ONE), DIVIDEND);
+
+        assertThat(causes("A")).containsExactly(BUST_AFTER_STATEMENT, DIVIDEND_TWICE);
+    }
+
+    @Test
+    void aDividendOfAStockThatWasSettledBeforeTheUpgradeMayStillBeUnpaid() {
+        desk = newDesk(Version.V3);
+        desk.rig.apply(DIVIDEND, new Expiry("X", 60 * ONE));
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(inventory(501 * HOUR).accounts().getFirst().dividends())
+                .singleElement()
+                .satisfies(unpaid -> assertThat(unpaid.amount()).isEqualByComparingTo("100"));
+    }
+
+    @Test
+    void aBustIsFlaggedByABreakOfAnyAgeUntilALaterStatement() {
+        desk.send(FILL);
+        reconcile(30 * HOUR, -1);
+        reconcile(490 * HOUR, 0);
+        desk.send(new FillBust("s", 2, FILL));
+        desk.restart();
+        reconcile(495 * HOUR, 0);
+        assertThat(causes("A")).containsExactly(BUST_AFTER_STATEMENT);
+
+        desk.clock(502 * 3600);
+        reconcile(501 * HOUR, 0);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTradeThatIsRebookedWithNoBreakIsFlaggedOnceItsNewFillIsDismissed(boolean isBustFirst) {
+        desk.send(FILL);
+        reconcile(30 * HOUR, 0);
+        FillBust bust = new FillBust("s", 2, FILL);
+        if (isBustFirst) {
+            desk.send(bust);
+            assertThat(causes("A")).isEmpty();
+        }
+        desk.send(new Fill("s", 3, "A", "", "Y", 10, 60 * ONE, 25 * HOUR));
+        desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
+        desk.send(bust);
+
+        assertThat(causes("A")).containsExactly(BUST_AFTER_STATEMENT);
+    }
+
+    @Test
+    void dismissingAHeldTradeDoesNotLoseItsCorrection() {
+        reconcile(30 * HOUR, -600);
+        desk.rig.apply(FILL, new FillCorrection("s", 2, FILL, 20, 60 * ONE));
+        desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
+
+        assertThat(causes("A")).containsExactly(BUST_AFTER_STATEMENT);
+    }
+
+    @Test
+    void aBreakMayBeATradeThatWasBustedWhileItWaited() {
+        Fill waiting = new Fill("s", 1, "A", "", "Z", 10, 60 * ONE, 25 * HOUR);
+        desk.rig.apply(waiting, new FillBust("s", 2, waiting), stock("Z", 60));
+        assertThat(causes("A")).isEmpty();
+
+        reconcile(30 * HOUR, -600);
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+    }
+
+    @Test
+    void anOpeningAddsNothingAfterAStatement() {
+        desk.send(new OpeningPosition("A", "", "X/B", 100));
+        reconcile(30 * HOUR, 0);
+        desk.restart();
+
+        assertThat(desk.rig
+                        .apply(
+                                new Alias("Y", "X/B"),
+                                CutOff.ofOpening("A", HOUR),
+                                new OpeningPosition("A", "", "X", 100),
+                                new OpeningPosition("A", "", "Y", 5))
+                        .outcomes())
+                .containsExactly(SAVED, DUPLICATE, DUPLICATE, CONFLICT);
+        assertThat(desk.quantity("A", "Y")).isZero();
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 30})
+    void anOpeningHasOneCutOff(long hour) {
+        desk.rig.apply(CutOff.ofOpening("B", 20 * HOUR), account("B", 5));
+
+        assertThat(desk.send(CutOff.ofOpening("B", hour * HOUR))).isEqualTo(REFUSED);
+    }
+
+    @Test
+    void aTrialSetsNoCutOff() {
+        assertThat(desk.rig
+                        .apply(
+                                new CutOff("A", 30 * HOUR, true).asTrial(),
+                                CutOff.ofOpening("A", 30 * HOUR).asTrial())
+                        .outcomes())
+                .containsExactly(SAVED, REFUSED);
+        desk.send(FILL);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void positionsWithNoCutOffDoNotTakeTheAccounts(boolean isUndated, boolean isSplitFirst) {
+        Split split = new Split("s", 9, "Y", 2, 1, 10 * HOUR, 500 * HOUR);
+        if (isSplitFirst) {
+            desk.send(split);
+        }
+        desk.send(isUndated ? UnknownTime.ofPositions("A") : CutOff.ofOpening("A", HOUR));
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+        desk.restart();
+        desk.send(split);
+
+        assertThat(causes("A").contains(UNDATED_OPENING)).isEqualTo(isUndated);
+    }
+
+    @Test
+    void aCreditAwaitsItsPositions() {
+        desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 7000), account("NEW", 7000));
+        desk.restart();
+        assertThat(causes("B")).containsExactly(HALF_LOADED);
+        assertThat(causes("NEW")).isEmpty();
+
+        desk.send(new OpeningPosition("B", "", "X", -100));
+        assertThat(causes("B")).isEmpty();
+    }
+
+    @Test
+    void aForeignOpeningBalanceIsInEveryStatement() {
+        desk.send(cash(1, -500, "EUR", 0));
+
+        Inventory inventory = inventory(30 * HOUR);
+        assertThat(inventory.open(inventory.accounts().getFirst()).cash().get("EUR"))
+                .isEqualByComparingTo("-500");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"23, true", "14, false"})
+    void aDateAloneMayLackAnActionOfItsEvening(long hour, boolean flagged) {
+        long endOfDayNs = 48 * HOUR - 1;
+        long timeNs = (24 + hour) * HOUR;
+        for (Input action :
+                List.of(new Split("s", 9, "Y", 2, 1, timeNs, 500 * HOUR), new Dividend("d", 1, "Y", ONE, timeNs))) {
+            List<Input> inputs = List.of(action, new OpeningPosition("B", "", "Y", 100));
+            for (List<Input> order : List.of(inputs, inputs.reversed())) {
+                desk = newDesk(Version.CURRENT);
+                desk.rig.apply(CutOff.ofOpening("B", endOfDayNs), account("B", 0));
+                order.forEach(desk::send);
+
+                assertThat(causes("B").contains(UNCLEAR_ORDER)).isEqualTo(flagged);
+            }
+        }
+    }
+
+    @Test
+    void aSplitWithNoTimeMayBeInARecentOpeningUntilTheNextStatement() {
+        desk = new Desk(stock("X", 60));
+        desk.clock(30 * 3600);
+        desk.rig.apply(CutOff.ofOpening("A", HOUR), account("A", 0), new OpeningPosition("A", "", "X", 100));
+        desk.send(Split.now("s", 1, "X", 5, 4, 30 * HOUR));
+        reconcile(29 * HOUR, 0);
+        assertThat(causes("A")).contains(UNCLEAR_ORDER);
+
+        desk.clock(40 * 3600);
+        reconcile(39 * HOUR, 0);
+        assertThat(causes("A")).doesNotContain(UNCLEAR_ORDER);
+    }
+
+    @Test
+    void anOpeningPriceMayHaveADividendOfAnySizeInIt() {
+        desk.rig.apply(Rows.terms("X feed=manual"), DIVIDEND);
+
+        assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, true", "0, false"})
+    void aTradeOrCashThatIsDatedAheadIsFlagged(long hours, boolean flagged) {
+        long timeNs = (500 + hours) * HOUR + 60 * SECOND;
+        for (Input input : List.of(new Fill("s", 1, "A", "", "Y", 10, 60 * ONE, timeNs), cash(1, 5, "USD", timeNs))) {
+            desk = newDesk(Version.CURRENT);
+            desk.rig.apply(new EntryTime(500 * HOUR));
+            desk.send(input);
+            reconcile(499 * HOUR, 0);
+
+            assertThat(causes("A")).isEqualTo(flagged ? List.of(UNDATED_OPENING) : List.of());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCurrencyThatIsBoughtRepaysALoanInIt(boolean isUpgraded) {
+        desk = newDesk(isUpgraded ? Version.V4 : Version.CURRENT);
+        BigDecimal before = desk.rig.margin("A").requirement();
+        desk.send(cash(1, -400, "EUR", 10 * HOUR));
+        desk.fill("A", "EUR", 400, "2", 30 * 3600);
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(desk.rig.margin("A").requirement()).isEqualTo(before);
+        Inventory earlier = inventory(20 * HOUR);
+        assertThat(earlier.open(earlier.accounts().getFirst()).positions()).hasSize(1);
+        assertThat(earlier.open(earlier.accounts().getFirst()).cash().get("EUR"))
+                .isEqualByComparingTo("-400");
+    }
+
+    private void reconcile(long cutOffNs, long cash, Accrual... paid) {
+        desk.send(new CutOff("A", cutOffNs, true));
+        List<OfCash> lines = Stream.of(new OfCash("USD", BigDecimal.valueOf(cash)))
+                .filter(_ -> cash != 0)
+                .toList();
+        assertThat(desk.send(new StatementAdjustment(
+                        "A", cutOffNs, position(), position(), 0, true, List.of(), lines, "ann", "why", List.of(paid))))
+                .isEqualTo(SAVED);
+    }
+
+    private Inventory inventory(long cutOffNs) {
+        FrozenHoldings frozen = desk.rig.await(done -> desk.rig.ledger.frozenHoldings(List.of("A"), cutOffNs, done));
+        return frozen.inventory((empty, _) -> empty.get());
+    }
+
+    private static CashMovement cash(long sequence, long amount, String currency, long timeNs) {
+        return new CashMovement("bank", sequence, "A", BigDecimal.valueOf(amount), currency, timeNs);
+    }
+
+    private long position() {
+        return desk.rig.ledger.applied().position();
+    }
+
+    private List<Reason.Cause> causes(String account) {
+        AccountCopy copy = desk.rig.await(done -> desk.rig.ledger.copy(account, done));
+        List<Reason> reasons = desk.rig.margin(account).reasons();
+        assertThat(Reference.value(copy.holdings(), copy.market()).margin().reasons())
+                .isEqualTo(reasons);
+        return reasons.stream().map(Reason::cause).toList();
+    }
+}
