@@ -47,7 +47,7 @@ public final class Inquiry {
             Original indexed = next.next();
             Original original = indexed.equals(Original.Missing.ELSEWHERE) ? question.ifNotIndexed() : indexed;
             boolean isRepeat = !(question.input() instanceof Amendment);
-            if (isRepeat && Identities.isRepeatOf(original, question.fingerprint(), question.statedNs())) {
+            if (isRepeat && Identities.isRepeatOf(original, question.fingerprint(), question.stated())) {
                 reasons.remove(row);
             } else {
                 journaledRows.add(row);

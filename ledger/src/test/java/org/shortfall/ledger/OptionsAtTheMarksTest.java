@@ -155,6 +155,26 @@ class OptionsAtTheMarksTest {
         assertThat(feed.doubts(seller)).isEmpty();
     }
 
+    /** Each close has an instrument, a price and how many minutes ago it was. */
+    @ParameterizedTest
+    @CsvSource({
+        "X 100 2880; X 90 1440; P 0.10165785 2880, true",
+        "X 90 1440; X 100 2880; P 0.10165785 2880, true",
+        "P 0.10165785 2880; X 90 1440, true",
+        "X 90 1440; X 90 0; P 0.10165785 1441, false",
+        "X 90 1440; X 90 0; P 0.00092284 1441, false",
+        "X 90 1440; X 90.1 0; P 0.00092284 1441, false",
+        "X 100 20; X 90 10; P 0.10165785 19, true"
+    })
+    void closesArePairedByTheirTimesInAnyOrder(String closes, boolean isFlagged) {
+        market.define("X feed=manual", "P feed=manual");
+        for (String close : ("X 100 4320; P 0.00092284 4320; " + closes).split("; ", -1)) {
+            String[] words = close.split(" ", -1);
+            market.desk.tick(words[0], words[1], market.nowS - 60 * Long.parseLong(words[2]));
+        }
+        assertThat(feed.doubts(seller).contains(UNQUOTED_OPTION)).isEqualTo(isFlagged);
+    }
+
     @Test
     void aSplitAloneIsNoMove() {
         feed.play("X=100 P=0.00092284");

@@ -171,7 +171,7 @@ public final class PlainShard {
                 Tick old = ticks.get(tick.instrument());
                 yield old != null && old.timeNs() == tick.timeNs() && old.price() != tick.price()
                         ? REFUSED
-                        : tick(tick);
+                        : tickByHand(tick);
             }
             case CloseSource close -> seen.add(close) ? SAVED : DUPLICATE;
             case SettledRange range -> {
@@ -293,6 +293,16 @@ public final class PlainShard {
                 && was.instrument().equals(now.instrument()));
         waiting.add(input);
         return SAVED;
+    }
+
+    private Outcome tickByHand(Tick tick) {
+        int id = INSTRUMENTS.indexOf(tick.instrument());
+        long beforeNs = instruments.containsKey(tick.instrument()) ? pricedNs(id) : 0;
+        Outcome outcome = tick(tick);
+        if (outcome == SAVED) {
+            vectors.unquoted.history.pricedByHand(id, tick.timeNs(), beforeNs);
+        }
+        return outcome;
     }
 
     private Outcome tick(Tick tick) {

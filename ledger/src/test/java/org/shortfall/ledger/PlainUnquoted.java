@@ -14,7 +14,7 @@ import org.shortfall.model.Reason;
 
 /** The options of a {@link RandomJournal} that were not quoted through a large move. No feed has named any. */
 final class PlainUnquoted {
-    private record Seen(long quoteNs, long quotedAt, long quote, long stockNs, long stockStandsFromNs) {}
+    private record Seen(long quoteNs, long quotedAt) {}
 
     /** The ledger's own class, which {@code MarkHistoryTest} checks. */
     final MarkHistory history = new MarkHistory();
@@ -26,26 +26,21 @@ final class PlainUnquoted {
             int option,
             Anchor at,
             long quoteNs,
-            long stockNs,
             boolean hasOnlyTheStockTicked,
             boolean isSupplied,
             boolean isStockSuspect) {
         Seen old = seen.get(option);
         long quotedAt = at.underlyingMark();
-        long standsFromNs = stockNs;
+        long standsFromNs = history.nearestFromNs(at.option().underlying());
         if (old != null) {
-            standsFromNs =
-                    stockNs == old.stockNs ? old.stockStandsFromNs : stockNs - Math.abs(stockNs - old.stockNs) / 2;
             if (quoteNs < standsFromNs && quoteNs != old.quoteNs) {
-                long then = history.markAt(at.option().underlying(), quoteNs, quotedAt);
-                quotedAt =
-                        at.hasMovedFarFrom(then) && at.hasFollowedFrom(then, old.quote, old.quotedAt) ? quotedAt : then;
+                quotedAt = history.markNearest(at.option().underlying(), quoteNs, quotedAt);
                 doubted.remove(option);
             } else if (quoteNs < standsFromNs || (hasOnlyTheStockTicked && quoteNs == old.quoteNs)) {
                 quotedAt = old.quotedAt;
             }
         }
-        seen.put(option, new Seen(quoteNs, quotedAt, at.mark(), stockNs, standsFromNs));
+        seen.put(option, new Seen(quoteNs, quotedAt));
         if (isSupplied || !at.hasMovedFarFrom(quotedAt)) {
             doubted.remove(option);
         } else if (!isStockSuspect && at.misstatesLossSince(quotedAt)) {

@@ -83,7 +83,6 @@ final class PlainVectors {
                 option,
                 at,
                 pricedNs.applyAsLong(option),
-                pricedNs.applyAsLong(underlying),
                 ticked.contains(underlying) && !ticked.contains(option),
                 stands,
                 isStockSuspect);

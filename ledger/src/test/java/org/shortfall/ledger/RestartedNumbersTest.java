@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Outcome;
@@ -37,7 +40,7 @@ class RestartedNumbersTest {
     void theSameFiguresOnAnotherDayAreAConflict() {
         assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(CONFLICT);
         assertThat(rig.margin("A").incomplete()).isTrue();
-        assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, TUESDAY_NS))
+        assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of())))
                 .isFalse();
     }
 
@@ -52,6 +55,55 @@ class RestartedNumbersTest {
         rig.apply(new UnknownTime("A", 0, TUESDAY_NS));
         rig = Rig.restored(rig.snapshot().chunks, 1, 1);
         assertThat(fill(TUESDAY_NS)).isEqualTo(DUPLICATE);
+    }
+
+    @Test
+    void anotherRowWithNoTimeDoesNotHideAStatedOne() {
+        rig.apply(new UnknownTime("A", 0, TUESDAY_NS - 1));
+        assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(CONFLICT);
+    }
+
+    /** Each row has hours since Monday began: its time, and the start of its date if it had no time, or -1 if no date either. */
+    @ParameterizedTest
+    @CsvSource({
+        "16, 0, 40, 24, CONFLICT",
+        "16, 0, 24, 24, CONFLICT",
+        "9, 0, 16, 0, DUPLICATE",
+        "16, 0, 9, , DUPLICATE",
+        "9, , 16, 0, DUPLICATE",
+        "16, 0, 33, , CONFLICT",
+        "9, , 40, 24, CONFLICT",
+        "20, 24, 40, 24, DUPLICATE",
+        "40, -1, 9, , DUPLICATE"
+    })
+    void aDateAloneIsComparedAsADate(int hour, Integer date, int nextHour, Integer nextDate, Outcome outcome) {
+        rig = new Rig(1, 1);
+        rig.apply(stock("X", 1), account("A", 0));
+        assertThat(both(hour, date)).containsOnly(SAVED);
+        rig = Rig.restored(rig.snapshot().chunks, 1, 1);
+        assertThat(both(nextHour, nextDate)).containsOnly(outcome);
+    }
+
+    @Test
+    void aFileOfManyDatesCanBeLoadedAgain() {
+        rig = new Rig(1, 1);
+        rig.apply(stock("X", 1), account("A", 0));
+        assertThat(both(9, 0)).containsOnly(SAVED);
+        for (int day = 1; day < 100; day++) {
+            rig.apply(new UnknownTime("A", atNs(24 * day), atNs(24 * day + 16)));
+        }
+        assertThat(both(16, 0)).containsOnly(DUPLICATE);
+    }
+
+    private List<Outcome> both(int hour, Integer date) {
+        if (date != null) {
+            rig.apply(new UnknownTime("A", date < 0 ? 0 : atNs(date), atNs(hour)));
+        }
+        return List.of(fill(atNs(hour)), cash(atNs(hour)));
+    }
+
+    private static long atNs(int hour) {
+        return MONDAY_NS + Duration.ofHours(hour).toNanos();
     }
 
     private Outcome fill(long timeNs) {

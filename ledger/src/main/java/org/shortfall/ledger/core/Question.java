@@ -1,6 +1,7 @@
 package org.shortfall.ledger.core;
 
 import org.shortfall.ledger.identity.Lookup;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.Input;
 import org.shortfall.protocol.Original;
 
@@ -10,4 +11,4 @@ import org.shortfall.protocol.Original;
  * @param fingerprint of the content that the input gives the number
  * @param ifNotIndexed what it means if a whole index lacks the number
  */
-public record Question(Input input, Lookup lookup, int fingerprint, long statedNs, Original.Missing ifNotIndexed) {}
+public record Question(Input input, Lookup lookup, int fingerprint, StatedTime stated, Original.Missing ifNotIndexed) {}

@@ -52,28 +52,26 @@ public final class Identities {
     }
 
     /** The same for an input that may state its time. */
-    public IdentityMatch judge(int source, long sequence, int fingerprint, long statedNs) {
+    public IdentityMatch judge(int source, long sequence, int fingerprint, StatedTime stated) {
         IdentityMatch seen = judge(source, sequence, fingerprint);
-        return seen == IdentityMatch.SAME && isAtAnotherTime(source, sequence, statedNs)
-                ? IdentityMatch.DIFFERENT
-                : seen;
+        return seen == IdentityMatch.SAME && isAtAnotherTime(source, sequence, stated) ? IdentityMatch.DIFFERENT : seen;
     }
 
     /** For an original that a fill index has found. */
-    public static boolean isRepeatOf(Original original, int fingerprint, long statedNs) {
+    public static boolean isRepeatOf(Original original, int fingerprint, StatedTime stated) {
         return original instanceof Original.Saved saved
                 && saved.fingerprint() == fingerprint
-                && !StatedTimes.differ(saved.timeNs(), statedNs);
+                && !stated.differsFrom(saved.timeNs());
     }
 
-    public boolean isAtAnotherTime(int source, long sequence, long statedNs) {
-        return statedNs != Original.NO_TIME && StatedTimes.differ(timeNs(source, sequence), statedNs);
+    public boolean isAtAnotherTime(int source, long sequence, StatedTime stated) {
+        return stated.timeNs() != Original.NO_TIME && stated.differsFrom(timeNs(source, sequence));
     }
 
     /** Whether this was among the latest inputs that the shard saved. It still knows those once their source is closed. */
-    public boolean hasJustSaved(int source, long sequence, int fingerprint, long statedNs) {
+    public boolean hasJustSaved(int source, long sequence, int fingerprint, StatedTime stated) {
         Original found = originals.find(source, sequence);
-        return found != null && isRepeatOf(found, fingerprint, statedNs);
+        return found != null && isRepeatOf(found, fingerprint, stated);
     }
 
     /** Whether the number is taken, by this shard or another. */

@@ -20,6 +20,7 @@ import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.names.NameTables;
@@ -91,15 +92,15 @@ public final class Bookings {
         int fingerprint = names.instruments().formerOwners.isEmpty()
                 ? fingerprintAsSent
                 : Fingerprints.of(account, book, instrument, millionths, price);
-        long statedNs = times.statedNs(account, timeNs);
-        IdentityMatch seen = identities.judge(source, sequence, fingerprint, statedNs);
+        StatedTime stated = times.of(account, timeNs);
+        IdentityMatch seen = identities.judge(source, sequence, fingerprint, stated);
         if (seen == IdentityMatch.SAME) {
             return Verdict.DUPLICATE;
         }
         if (seen != IdentityMatch.NEW) {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
             return seen == IdentityMatch.DIFFERENT
-                            && !identities.isAtAnotherTime(source, sequence, statedNs)
+                            && !identities.isAtAnotherTime(source, sequence, stated)
                             && asSaved(source, fill) != null
                     ? Verdict.DUPLICATE
                     : repeats.of(seen, fill.id(), fingerprint, fill);
@@ -173,8 +174,8 @@ public final class Bookings {
         int currency = instruments.currencyId(cash.currency());
         long amount = cash.amount().unscaledValue().longValue();
         int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
-        long statedNs = times.statedNs(account, cash.timeNs());
-        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, statedNs);
+        StatedTime stated = times.of(account, cash.timeNs());
+        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, stated);
         if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, new NumberedId(cash.source(), cash.sequence()), fingerprint, cash);
         }
@@ -184,7 +185,7 @@ public final class Bookings {
         if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
-        identities.save(source, cash.sequence(), fingerprint, statedNs, account);
+        identities.save(source, cash.sequence(), fingerprint, stated.toSaveNs(), account);
         place(progress.position(), cash);
         return Verdict.SAVED;
     }

@@ -7,6 +7,7 @@ import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Outcome;
@@ -54,7 +55,7 @@ public final class NumberedRows implements FillJudge {
     public Sight identify(int row) {
         int source = rows.sources[row];
         long sequence = rows.postings.sequence(row);
-        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row], statedNs(row));
+        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row], stated(row));
         if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
             identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
             return Sight.FIRST;
@@ -86,7 +87,7 @@ public final class NumberedRows implements FillJudge {
         RepeatedBatch batch = new RepeatedBatch(rows.size);
         for (int row = 0; row < rows.size; row++) {
             IdentityMatch seen = identities.judge(
-                    rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row], statedNs(row));
+                    rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row], stated(row));
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
                 return null;
             }
@@ -94,14 +95,14 @@ public final class NumberedRows implements FillJudge {
                 batch.lookUp(
                         identities.lookup(rows.sources[row], rows.postings.sequence(row)),
                         (int) fingerprints[row],
-                        statedNs(row));
+                        stated(row));
             }
             batch.verdicts().set(row, Verdict.DUPLICATE, rows.accounts[row]);
         }
         return batch;
     }
 
-    private long statedNs(int row) {
-        return times.statedNs(rows.accounts[row], rows.postings.timeNs(row));
+    private StatedTime stated(int row) {
+        return times.of(rows.accounts[row], rows.postings.timeNs(row));
     }
 }

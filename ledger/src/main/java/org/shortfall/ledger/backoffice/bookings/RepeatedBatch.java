@@ -5,6 +5,7 @@ import java.util.List;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Lookup;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.protocol.Original;
 
 /** A batch of fills whose numbers are all taken. Each is a true repeat, or has its original in the fill index. */
@@ -14,16 +15,16 @@ public final class RepeatedBatch {
     /** Of the fills that must be looked up. */
     private final int[] fingerprints;
 
-    private final long[] statedNs;
+    private final StatedTime[] stated;
 
     RepeatedBatch(int fills) {
         verdicts = new Verdicts(fills);
         fingerprints = new int[fills];
-        statedNs = new long[fills];
+        stated = new StatedTime[fills];
     }
 
-    void lookUp(Lookup lookup, int fingerprint, long timeNs) {
-        statedNs[lookups.size()] = timeNs;
+    void lookUp(Lookup lookup, int fingerprint, StatedTime time) {
+        stated[lookups.size()] = time;
         fingerprints[lookups.size()] = fingerprint;
         lookups.add(lookup);
     }
@@ -40,7 +41,7 @@ public final class RepeatedBatch {
     /** Takes what the index found for the {@link #lookups}. */
     public boolean matches(List<Original> found) {
         for (int i = 0; i < lookups.size(); i++) {
-            if (!Identities.isRepeatOf(found.get(i), fingerprints[i], statedNs[i])) {
+            if (!Identities.isRepeatOf(found.get(i), fingerprints[i], stated[i])) {
                 return false;
             }
         }

@@ -7,6 +7,7 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
@@ -21,7 +22,6 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
-import org.shortfall.protocol.Original;
 
 /** The verdicts on inputs whose identity is taken, and on amendments whose original is not at hand. */
 public final class Repeats {
@@ -60,7 +60,7 @@ public final class Repeats {
         Verdict refusal = Verdict.closed(id.source());
         return id instanceof NumberedId number
                         && identities.hasJustSaved(
-                                state.names.sources().id(id.source()), number.sequence(), fingerprint, statedNs(input))
+                                state.names.sources().id(id.source()), number.sequence(), fingerprint, stated(input))
                 ? refusal
                 : refuse(id, input, refusal);
     }
@@ -147,15 +147,15 @@ public final class Repeats {
                 input,
                 identities.lookup(source, id.sequence()),
                 fingerprint,
-                statedNs(input),
+                stated(input),
                 identities.ifNotIndexed(source, id.sequence()));
     }
 
-    private long statedNs(Input input) {
+    private StatedTime stated(Input input) {
         return switch (input) {
-            case Fill fill -> state.times.statedNs(accountOf(fill), fill.timeNs());
-            case CashMovement cash -> state.times.statedNs(accountOf(cash), cash.timeNs());
-            default -> Original.NO_TIME;
+            case Fill fill -> state.times.of(accountOf(fill), fill.timeNs());
+            case CashMovement cash -> state.times.of(accountOf(cash), cash.timeNs());
+            default -> StatedTime.NONE;
         };
     }
 }

@@ -257,7 +257,7 @@ public final class UndatedOpenings {
         }
         state.undatedFills.note(time);
         if (state.versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME)) {
-            state.times.noteGiven(state.names.accounts().intern(time.account()), time.givenNs());
+            state.times.noteGiven(state.names.accounts().intern(time.account()), time.givenNs(), time.earliestNs());
         }
         mayBeFrom(state.names.accounts().intern(time.account()), new Untimed(time.earliestNs(), time.givenNs()));
         return Verdict.SAVED;

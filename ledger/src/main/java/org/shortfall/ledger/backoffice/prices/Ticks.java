@@ -94,6 +94,7 @@ public final class Ticks {
         splits.reach(id, tick.timeNs());
         long before = adjustments.marketMark(id);
         long beforeNs = instruments.latestTick(id).timeNs();
+        long pricedBeforeNs = state.prices.manual.pricedNs(id);
         boolean isLatest = instruments.takeIfLatest(id, tick.price(), tick.timeNs());
         if (isLatest) {
             instruments.announceTick(id);
@@ -107,6 +108,9 @@ public final class Ticks {
         }
         // A quiet shard's latest epoch may be long ago.
         judge(id, before, periodAt(Math.max(state.calendar.nowNs(), tick.timeNs())), tick.timeNs());
+        if (isLatest && beforeNs != tick.timeNs()) {
+            state.prices.history.pricedByHand(id, tick.timeNs(), pricedBeforeNs);
+        }
         return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 

@@ -32,15 +32,10 @@ public final class UnquotedOptions implements Section {
     /** The quote's price. */
     private static final int QUOTE = 3;
 
-    /** The time of the underlying's mark when the option was last anchored, and the time from which a quote goes with it. */
-    private static final int UNDERLYING_NS = 4;
-
-    private static final int STANDS_FROM_NS = 5;
-
     /** By the journal's time, and zero while no quote is due. */
-    private static final int DUE_SINCE_NS = 6;
+    private static final int DUE_SINCE_NS = 4;
 
-    private static final int WIDTH = 7;
+    private static final int WIDTH = 5;
 
     private static final Reason.Cause CAUSE = Reason.Cause.UNQUOTED_OPTION;
 
@@ -77,14 +72,11 @@ public final class UnquotedOptions implements Section {
         long[] row = rows.pageToWrite(id);
         int at = rows.start(id);
         long mark = instruments.mark(underlying);
-        long markNs = state.prices.manual.pricedNs(underlying);
         long quoteNs = state.prices.manual.pricedNs(id);
-        long standsFromNs = row[at + STANDS_FROM_NS];
-        if (markNs != row[at + UNDERLYING_NS]) {
-            // A feed vouches for each price until the next. Between two files, a quote goes with the nearer.
-            boolean isExact = row[at + IS_FOLLOWED] == 0 || state.prices.unmentioned.isFed(underlying);
-            standsFromNs = markNs - (isExact ? 0 : Math.abs(markNs - row[at + UNDERLYING_NS]) / 2);
-        }
+        // A feed vouches for each price until the next. Between two files, a quote goes with the nearer.
+        boolean isFed = state.prices.unmentioned.isFed(underlying);
+        long standsFromNs =
+                isFed ? state.prices.manual.pricedNs(underlying) : state.prices.history.nearestFromNs(underlying);
         boolean isNewQuote = quoteNs != row[at + QUOTE_NS];
         // An opening price is dated at its load, which says nothing of a close from before that.
         boolean isOnlyLoadedLater = !isNewQuote
@@ -93,20 +85,19 @@ public final class UnquotedOptions implements Section {
         if (row[at + IS_FOLLOWED] == 0 || (quoteNs >= standsFromNs && !isOnlyLoadedLater)) {
             row[at + QUOTED_AT] = mark;
         } else if (isNewQuote) {
-            // Conflation keeps only a move's last tick, so the move may be older than its date. The quote's price then
-            // tells.
-            long then = state.prices.history.markAt(underlying, quoteNs, mark);
+            // A feed's conflation keeps only a move's last tick, so the move may be older than its date. The quote's
+            // price then tells.
+            long then = state.prices.history.markNearest(underlying, quoteNs, mark);
             Anchor anchor = anchor(id);
-            boolean hasFollowed =
-                    anchor.hasMovedFarFrom(then) && anchor.hasFollowedFrom(then, row[at + QUOTE], row[at + QUOTED_AT]);
+            boolean hasFollowed = isFed
+                    && anchor.hasMovedFarFrom(then)
+                    && anchor.hasFollowedFrom(then, row[at + QUOTE], row[at + QUOTED_AT]);
             row[at + QUOTED_AT] = hasFollowed ? mark : then;
             end(id);
         }
         row[at + IS_FOLLOWED] = 1;
         row[at + QUOTE_NS] = quoteNs;
         row[at + QUOTE] = instruments.mark(id);
-        row[at + UNDERLYING_NS] = markNs;
-        row[at + STANDS_FROM_NS] = standsFromNs;
     }
 
     /** A quote at the same price moves no mark, and counts all the same. */
