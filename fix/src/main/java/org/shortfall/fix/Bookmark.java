@@ -21,13 +21,14 @@ record Bookmark(
         boolean loggedOut,
         List<Integer> dropped,
         boolean answersProbes,
-        boolean resendsReports) {
+        boolean resendsReports,
+        int unprovenSkip) {
     static final Bookmark NEW = new Bookmark(1, 1, Landmark.NONE, true);
     static final Bookmark UNKNOWN = new Bookmark(1, 1, Landmark.NONE, false);
 
     /** All that the node's own file keeps. */
     Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut) {
-        this(firstMissing, next, landmark, loggedOut, List.of(), false, false);
+        this(firstMissing, next, landmark, loggedOut, List.of(), false, false, 0);
     }
 
     /** What is missing from a copy that is closed is asked for once more, but has been dealt with. */
@@ -40,26 +41,42 @@ record Bookmark(
                 !copy.isOpen(),
                 copy.isOpen() ? saved.dropped() : List.of(),
                 saved.answersProbes(),
-                saved.resendsReports());
+                saved.resendsReports(),
+                saved.unprovenSkip());
     }
 
     SessionBookmark toJournaled() {
         return new SessionBookmark(
-                firstMissing, next, landmark.number(), landmark.fingerprint(), dropped, answersProbes, resendsReports);
+                firstMissing,
+                next,
+                landmark.number(),
+                landmark.fingerprint(),
+                dropped,
+                answersProbes,
+                resendsReports,
+                unprovenSkip);
     }
 
     /** The same, but not past this message. */
     Bookmark before(int number) {
         return new Bookmark(
-                Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes, resendsReports);
+                Math.min(firstMissing, number),
+                next,
+                landmark,
+                loggedOut,
+                dropped,
+                answersProbes,
+                resendsReports,
+                unprovenSkip);
     }
 
-    Bookmark resendingReports(boolean resends) {
-        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answersProbes, resends);
+    Bookmark resendingReports(boolean resends, int skip) {
+        return new Bookmark(
+                firstMissing, next, landmark, loggedOut, dropped, answersProbes, resends, resends ? 0 : skip);
     }
 
     Bookmark answeringProbes(boolean answers) {
-        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers, resendsReports);
+        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers, resendsReports, unprovenSkip);
     }
 
     /**

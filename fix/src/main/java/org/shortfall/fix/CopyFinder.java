@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import static java.util.Comparator.comparingLong;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.shortfall.client.Consistency;
-import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.protocol.service.Query;
@@ -20,10 +18,12 @@ import org.shortfall.protocol.service.Query;
 /** Asks every shard how far one session has come, at any node. */
 final class CopyFinder {
     private final String name;
-    private final ShardSender sender;
+    private final Shards shards;
+    private final Scheduler scheduler;
 
-    CopyFinder(FixSession config, ShardSender sender) {
-        this.sender = sender;
+    CopyFinder(FixSession config, Shards shards, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.shards = shards;
         name = Reporter.nameOf(config);
     }
 
@@ -53,19 +53,20 @@ final class CopyFinder {
     CompletableFuture<Optional<Copies>> copies(Duration patience) {
         List<CompletableFuture<List<SessionCopy>>> answers = new ArrayList<>();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
-        for (int shard = 1; shard <= sender.client().cluster().shardCount(); shard++) {
+        for (int shard = 1; shard <= shards.client().cluster().shardCount(); shard++) {
             answers.add(ask(shard));
             var _ = answers.getLast()
-                    .thenRun(() -> enough.completeOnTimeout(true, Reporter.SHARD_PATIENCE.toNanos(), NANOSECONDS));
+                    .thenRun(() -> scheduler.after(Reporter.SHARD_PATIENCE, () -> enough.complete(true)));
         }
         var _ = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> enough.complete(true));
-        return enough.completeOnTimeout(true, patience.toNanos(), NANOSECONDS).thenApply(_ -> merge(answers));
+        scheduler.after(patience, () -> enough.complete(true));
+        return enough.thenApply(_ -> merge(answers));
     }
 
     /** A node of an older release refuses the question, and knows of no connection. */
     private CompletableFuture<List<SessionCopy>> ask(int shard) {
-        return sender.client()
+        return shards.client()
                 .query(shard, new Query.SessionCopies(name), Consistency.CONFIRMED)
                 .thenApply(seen -> seen.value().copies())
                 .exceptionallyCompose(failure -> ShardLine.isInvalid(failure)

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,26 +36,26 @@ final class DropCopy implements AutoCloseable {
             String node,
             SessionSettings settings,
             Map<Integer, String> fields,
-            Path folder,
+            NumbersFile file,
             Booker booker,
             Reporter reporter,
-            FixMetrics counts)
+            FixMetrics counts,
+            Scheduler scheduler)
             throws ConfigError {
         this.config = config;
         this.booker = booker;
         this.reporter = reporter;
         this.counts = counts;
         SessionID id = EngineSettings.idOf(config);
-        SequenceStore numbers =
-                new SequenceStore(new NumbersFile(folder, id), () -> counts.add(config, Incident.FILE_FAULT));
+        SequenceStore numbers = new SequenceStore(file, () -> counts.add(config, Incident.FILE_FAULT));
         store = numbers;
         Greeter application = new Greeter(fields, () -> receiver().onLoggedOn());
         engine = new EngineSession(
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));
-        pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
+        pipeline = new Pipeline("fix-" + config.senderCompId(), this::save, scheduler);
         receiver = new FixReceiver(
-                new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>()), node);
+                new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>(), scheduler), node);
     }
 
     Session session() {

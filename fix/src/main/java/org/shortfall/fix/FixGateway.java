@@ -130,7 +130,7 @@ public final class FixGateway implements AutoCloseable {
 
     private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
             throws ConfigError {
-        ShardSender cluster = sender();
+        Shards cluster = shards();
         if (directory == null) {
             directory = new ClusterDirectory(cluster.client(), node.shard(), replica);
         }
@@ -139,27 +139,30 @@ public final class FixGateway implements AutoCloseable {
                 node.name(),
                 settings,
                 fields,
-                folder.dataFolder(node).resolve("fix"),
+                new NumbersFile(folder.dataFolder(node).resolve("fix"), EngineSettings.idOf(session)),
                 new Booker(session, cluster.client(), directory),
-                new Reporter(session, node.name(), cluster),
-                counts);
+                new Reporter(session, node.name(), cluster, Scheduler.SYSTEM),
+                counts,
+                Scheduler.SYSTEM);
         dropCopies.add(dropCopy);
         repeat(dropCopy::tick, TICK_MS);
         return dropCopy;
     }
 
-    private ShardSender sender() {
+    private Shards shards() {
         if (sender == null) {
             sender = new ShardSender(ClientOptions.ofNode(folder, node));
         }
-        return sender;
+        return new Shards(sender.client(), sender::send);
     }
 
     /** For every session, since the only node that dials one may be the one that has gone. */
     private void listenToOtherShards() {
         if (folder.config().shardCount() > 1) {
             for (FixSession session : folder.config().fixSessions()) {
-                repeat(new Hearsay(new CopyFinder(session, sender()), sender(), node.shard())::tick, HEARSAY_MS);
+                repeat(
+                        new Hearsay(new CopyFinder(session, shards(), Scheduler.SYSTEM), shards(), node.shard())::tick,
+                        HEARSAY_MS);
             }
         }
     }

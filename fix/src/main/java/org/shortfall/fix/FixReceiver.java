@@ -2,9 +2,11 @@ package org.shortfall.fix;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.mina.core.session.IoSession;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ final class FixReceiver {
     /** The last connection at this node. The journal may not have its end yet. */
     private Earlier last;
 
+    /** The last few, since one may follow another before the journal has either's end. */
+    private final SequencedMap<Long, Earlier> recent = new LinkedHashMap<>();
+
     /** Why the latest attempt to log on failed. Empty once one succeeds. */
     private String refusal = "";
 
@@ -59,7 +64,7 @@ final class FixReceiver {
         config = parts.config();
         engine = parts.engine();
         store = parts.store();
-        last = new Earlier(0, true, store.saved(), List.of());
+        last = new Earlier(0, true, false, store.saved(), List.of());
     }
 
     void onMessage(FixConnection from, String text) throws InterruptedException {
@@ -74,7 +79,7 @@ final class FixReceiver {
     void onDialled(FixConnection to, Runnable proceed) {
         synchronized (this) {
             endHandshake();
-            handshake = isStopped ? null : new Handshake(to, proceed, parts.reporter());
+            handshake = isStopped ? null : new Handshake(to, proceed, parts.reporter(), parts.scheduler());
         }
         shakeHands();
     }
@@ -112,7 +117,7 @@ final class FixReceiver {
         if (ended == null) {
             return abandoned;
         }
-        last = ended.end();
+        remember(ended.end());
         return CompletableFuture.allOf(abandoned, ended.whenTold());
     }
 
@@ -151,7 +156,7 @@ final class FixReceiver {
     /** Returns what is to be done outside the lock. */
     private synchronized Runnable nextStep() {
         if (link != null && !link.from.isOpen()) {
-            last = link.end();
+            remember(link.end());
             link = null;
         }
         Handshake current = handshake;
@@ -162,7 +167,7 @@ final class FixReceiver {
             // The engine may yet accept a Logon that it was given.
             if (!isAtEngine || !engine.isConnected()) {
                 endHandshake();
-            } else if (System.nanoTime() - current.cameNs > 2 * Handshake.PATIENCE.toNanos()) {
+            } else if (parts.scheduler().monotonicNs() - current.cameNs > 2 * Handshake.PATIENCE.toNanos()) {
                 return engine::disconnect;
             }
             return () -> {};
@@ -194,11 +199,19 @@ final class FixReceiver {
             LOG.warn("{} has connected again, so its silent connection is closed", config.senderCompId());
             return holder.from::close;
         }
-        if (System.nanoTime() - rival.cameNs > FORGOTTEN_AFTER.toNanos()) {
+        if (parts.scheduler().monotonicNs() - rival.cameNs > FORGOTTEN_AFTER.toNanos()) {
             LOG.warn("{} is connected already, so its second connection is closed", config.senderCompId());
             return rival.from::close;
         }
         return () -> {};
+    }
+
+    private void remember(Earlier ended) {
+        last = ended;
+        recent.put(ended.connection(), ended);
+        if (recent.size() > SessionProgress.MOST_CONTINUED) {
+            recent.pollFirstEntry();
+        }
     }
 
     private void resetIfFirst(FixEnvelope logon) {
@@ -247,14 +260,20 @@ final class FixReceiver {
         for (SessionCopy copy : copies) {
             SessionProgress latest = copy.latest();
             boolean isHere = latest.node().equals(node);
-            if (latest.connection() == last.connection() && copy.isOpen()) {
-                all.add(last);
+            Earlier own = recent.get(latest.connection());
+            if (own != null && copy.isOpen() && !last.continues().contains(own.connection())) {
+                all.add(own);
             } else if (latest.state() == SessionProgress.State.OPENING && !isHere) {
                 // Another node may only be dialling too.
-                all.add(new Earlier(latest.connection(), false, Bookmark.NEW, List.of()));
-            } else if (!last.continues().contains(latest.connection())) {
+                all.add(new Earlier(latest.connection(), false, false, Bookmark.NEW, List.of()));
+            } else if (!last.continues().contains(latest.connection()) && !isOver(latest, copies)) {
                 boolean isOurs = isHere || !answers.isKnownEverywhere(latest.connection());
-                all.add(new Earlier(latest.connection(), isOurs, Bookmark.of(copy), latest.continues()));
+                all.add(new Earlier(
+                        latest.connection(),
+                        isOurs,
+                        latest.state() == SessionProgress.State.LOGGED_OUT,
+                        Bookmark.of(copy),
+                        latest.continues()));
             }
         }
         boolean isJournaled = copies.stream().anyMatch(copy -> copy.latest().state() != SessionProgress.State.OPENING);
@@ -262,6 +281,12 @@ final class FixReceiver {
             all.addFirst(last);
         }
         return all;
+    }
+
+    /** A shard that lags may not have heard that a connection which logged out has been taken up. */
+    private static boolean isOver(SessionProgress connection, List<SessionCopy> copies) {
+        return connection.state() == SessionProgress.State.LOGGED_OUT
+                && copies.stream().anyMatch(other -> other.latest().continues().contains(connection.connection()));
     }
 
     /** Returns false if the connection must end. */
@@ -319,7 +344,7 @@ final class FixReceiver {
             LOG.warn("{} sent a Logon while another was waiting, so its connection is closed", config.senderCompId());
             return false;
         }
-        handshake = new Handshake(from, () -> from.pass(logon.text()), parts.reporter());
+        handshake = new Handshake(from, () -> from.pass(logon.text()), parts.reporter(), parts.scheduler());
         return handshake.hold(logon);
     }
 

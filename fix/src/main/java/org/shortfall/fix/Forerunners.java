@@ -20,8 +20,9 @@ final class Forerunners {
      * One earlier connection. It is open unless its bookmark says that it logged out.
      *
      * @param isOurs its loss is this node's to tell, as it was here, or some shard may not know of it
+     * @param hasLoggedOut it left by a Logout, and was not merely covered or dismissed
      */
-    record Earlier(long connection, boolean isOurs, Bookmark bookmark, List<Long> continues) {
+    record Earlier(long connection, boolean isOurs, boolean hasLoggedOut, Bookmark bookmark, List<Long> continues) {
         boolean isOpen() {
             return !bookmark.loggedOut();
         }
@@ -40,9 +41,27 @@ final class Forerunners {
         this.earlier = earlier;
         this.logonNumber = reset ? 1 : logonNumber;
         basis = earlier.reversed().stream()
-                .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber)
+                .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber && !hasGoneFurther(each))
                 .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
+        if (basis == null || basis.bookmark.next() == 1) {
+            onNewNumbering();
+        }
+    }
+
+    /** Whether a connection that went on from this one's last report has used the Logon's number already. */
+    private boolean hasGoneFurther(Earlier one) {
+        Landmark last = one.bookmark.landmark();
+        return last.isKnown()
+                && earlier.stream()
+                        .anyMatch(other -> other.isOpen()
+                                && other.bookmark.landmark().equals(last)
+                                && other.bookmark.next() > logonNumber);
+    }
+
+    /** The numberings that ended by a Logout are over, and must not be taken for this one once it has passed them. */
+    void onNewNumbering() {
+        takeUp(Earlier::hasLoggedOut);
     }
 
     /** Where the numbering goes on from. One that the Logon ends is given too, so that its loss can be described. */
@@ -51,16 +70,23 @@ final class Forerunners {
                 .or(() -> openAndOurs().stream().reduce((_, later) -> later))
                 .map(Earlier::bookmark)
                 .orElse(Bookmark.NEW);
-        return start.resendingReports(earlier.stream().anyMatch(each -> each.bookmark.resendsReports()));
+        int skip = start.unprovenSkip() != 0 || earlier.isEmpty()
+                ? start.unprovenSkip()
+                : earlier.getLast().bookmark.unprovenSkip();
+        return start.resendingReports(earlier.stream().anyMatch(each -> each.bookmark.resendsReports()), skip);
     }
 
-    /** Nothing shows that the numbering is another than the one it goes on from. */
+    /**
+     * Nothing shows that the numbering is another than the one it goes on from. If that one has had a report, it has taken up
+     * those before it that had none, unless they were of another numbering.
+     */
     void onSameNumbering() {
         if (basis != null) {
             Landmark proved = basis.bookmark.landmark();
             takeUp(each -> each.bookmark.next() <= logonNumber
-                    && (!each.bookmark.landmark().isKnown()
-                            || each.bookmark.landmark().equals(proved)));
+                    && (each.bookmark.landmark().isKnown()
+                            ? each.bookmark.landmark().equals(proved)
+                            : !proved.isKnown() || each.bookmark.next() == 1));
         }
     }
 

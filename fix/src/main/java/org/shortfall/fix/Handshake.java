@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
@@ -27,7 +27,7 @@ final class Handshake {
 
     final FixConnection from;
     final long connection = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    final long cameNs = System.nanoTime();
+    final long cameNs;
 
     /** Lets the Logon through. */
     final Runnable proceed;
@@ -36,6 +36,7 @@ final class Handshake {
     final List<FixEnvelope> held = new ArrayList<>();
 
     private final Reporter reporter;
+    private final Scheduler scheduler;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> copies;
     private long serial;
@@ -43,7 +44,9 @@ final class Handshake {
     private long toldNs;
     private long heldCharacters;
 
-    Handshake(FixConnection from, Runnable proceed, Reporter reporter) {
+    Handshake(FixConnection from, Runnable proceed, Reporter reporter, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        cameNs = scheduler.monotonicNs();
         this.from = from;
         this.proceed = proceed;
         this.reporter = reporter;
@@ -60,11 +63,12 @@ final class Handshake {
     void advance(Runnable onNews) {
         if (copies == null) {
             copies = reporter.copies(PATIENCE);
-            var _ = copies.thenRunAsync(onNews, Thread::startVirtualThread);
-            var _ = known.completeOnTimeout(false, PATIENCE.toNanos(), NANOSECONDS)
-                    .thenRunAsync(onNews, Thread::startVirtualThread);
+            Executor outsideLock = task -> scheduler.after(Duration.ZERO, task);
+            var _ = copies.thenRunAsync(onNews, outsideLock);
+            var _ = known.thenRunAsync(onNews, outsideLock);
+            scheduler.after(PATIENCE, () -> known.complete(false));
         }
-        long nowNs = System.nanoTime();
+        long nowNs = scheduler.monotonicNs();
         if (copies.getNow(Optional.empty()).isPresent() && (serial == 0 || nowNs - toldNs > REPEAT_AFTER_NS)) {
             firstToldNs = serial == 0 ? nowNs : firstToldNs;
             toldNs = nowNs;
@@ -103,7 +107,7 @@ final class Handshake {
                 state,
                 SessionBookmark.START,
                 List.of(),
-                System.nanoTime(),
+                scheduler.monotonicNs(),
                 cameNs,
                 OptionalLong.empty(),
                 0));

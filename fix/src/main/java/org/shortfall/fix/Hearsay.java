@@ -2,7 +2,6 @@ package org.shortfall.fix;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import org.shortfall.client.ShardSender;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.Records;
@@ -13,14 +12,14 @@ import org.shortfall.protocol.Records;
  */
 final class Hearsay {
     private final CopyFinder finder;
-    private final ShardSender sender;
+    private final Shards shards;
     private final int shard;
     private List<SessionProgress> lackedBefore = List.of();
     private volatile boolean isAsking;
 
-    Hearsay(CopyFinder finder, ShardSender sender, int shard) {
+    Hearsay(CopyFinder finder, Shards shards, int shard) {
         this.finder = finder;
-        this.sender = sender;
+        this.shards = shards;
         this.shard = shard;
     }
 
@@ -39,7 +38,7 @@ final class Hearsay {
         List<SessionProgress> lacked = lacked(copies);
         for (SessionProgress report : lacked) {
             if (lackedBefore.contains(report)) {
-                var _ = sender.send(
+                var _ = shards.send(
                         shard, new Records(ThreadLocalRandom.current().nextLong(), List.of(report.secondHand())));
             }
         }

@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.shortfall.fix.Numbering.Request;
 import org.shortfall.model.Limits;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress.State;
+import org.shortfall.model.Times;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.field.GapFillFlag;
@@ -54,7 +54,8 @@ final class Link {
             Pipeline pipeline,
             Reporter reporter,
             FixMetrics counts,
-            Map<Integer, Integer> garbledCopies) {}
+            Map<Integer, Integer> garbledCopies,
+            Scheduler scheduler) {}
 
     final FixConnection from;
     private final long connection;
@@ -71,7 +72,7 @@ final class Link {
 
     private Resends resends = new Resends();
     private long passedNs;
-    private long wholeNs = System.nanoTime();
+    private long wholeNs;
     private OptionalLong provedNs = OptionalLong.empty();
     private boolean hasToldLoss;
 
@@ -83,6 +84,7 @@ final class Link {
 
     Link(Parts parts, Handshake handshake, List<Earlier> earlier) {
         this.parts = parts;
+        wholeNs = nowNs();
         from = handshake.from;
         connection = handshake.connection;
         sender = parts.config.senderCompId();
@@ -105,7 +107,7 @@ final class Link {
     }
 
     void onGarbled(int number) {
-        pulse.onMessage(System.nanoTime());
+        pulse.onMessage(nowNs());
         numbering.onGarbled(number);
     }
 
@@ -121,7 +123,7 @@ final class Link {
 
     /** Returns false if the connection must end. */
     boolean take(FixEnvelope message) {
-        pulse.onMessage(System.nanoTime());
+        pulse.onMessage(nowNs());
         boolean isResent = isResent(message);
         if (message.type().equals(MsgType.LOGON) && !isResent) {
             early.releaseAll();
@@ -160,8 +162,8 @@ final class Link {
                 takeAdmin(message);
             }
         }
-        if (System.nanoTime() - passedNs > SIGN_OF_LIFE_NS || passedNs == 0) {
-            passedNs = System.nanoTime();
+        if (nowNs() - passedNs > SIGN_OF_LIFE_NS || passedNs == 0) {
+            passedNs = nowNs();
             from.pass(parts.engine.signOfLife());
         }
     }
@@ -185,7 +187,7 @@ final class Link {
      * answered. One that leaves a gap is not.
      */
     Optional<Request> askOrAnswer() {
-        long nowNs = System.nanoTime();
+        long nowNs = nowNs();
         Optional<Request> due = resends.due(numbering.wanted(), nowNs);
         due.ifPresent(numbering::onAsked);
         early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE, firstMissing());
@@ -220,7 +222,7 @@ final class Link {
                 numbering.writeOff(before);
             }
         }
-        long nowNs = System.nanoTime();
+        long nowNs = nowNs();
         wholeNs = numbering.hasGap() ? wholeNs : nowNs;
         if (isCaughtUp(nowNs)) {
             prove(nowNs);
@@ -251,6 +253,12 @@ final class Link {
     }
 
     private void prove(long nowNs) {
+        // A connection that has died has not ignored the check, which the next one must make again.
+        if (pulse.answersProbes()
+                && numbering.wanted().isPresent()
+                && pulse.silentFor(nowNs).compareTo(Resends.PATIENCE.dividedBy(2)) > 0) {
+            return;
+        }
         numbering.assumeUnchanged();
         provedNs = pulse.provedNs(nowNs).isPresent() ? pulse.provedNs(nowNs) : provedNs;
     }
@@ -260,7 +268,7 @@ final class Link {
         // An amendment that still waits is past the bookmark, so it is asked for again.
         early.releaseBefore(Integer.MAX_VALUE, firstMissing());
         report(State.DROPPED);
-        return new Earlier(connection, true, bookmark(), forerunners.continued());
+        return new Earlier(connection, true, bookmark().loggedOut(), bookmark(), forerunners.continued());
     }
 
     /** Completes once a shard has the latest report. */
@@ -282,7 +290,7 @@ final class Link {
                 state,
                 bookmark().toJournaled(),
                 forerunners.continued(),
-                System.nanoTime(),
+                nowNs(),
                 pulse.heardNs(),
                 provedNs,
                 logonNumber);
@@ -302,6 +310,10 @@ final class Link {
         }));
     }
 
+    private long nowNs() {
+        return parts.scheduler.monotonicNs();
+    }
+
     private int firstMissing() {
         return numbering.hasGap() ? numbering.firstOwed() : Integer.MAX_VALUE;
     }
@@ -315,11 +327,11 @@ final class Link {
     }
 
     Duration silentFor() {
-        return pulse.silentFor(System.nanoTime());
+        return pulse.silentFor(nowNs());
     }
 
     FixHealth health() {
-        long nowNs = System.nanoTime();
+        long nowNs = nowNs();
         String source = parts.config.source();
         String gap = numbering.hasGap() ? "there is a gap of " + Numbering.messages(numbering.missingCount()) : "";
         if (numbering.hasGap() && resends.unansweredFor(nowNs).compareTo(STUCK_AFTER) > 0) {
@@ -339,6 +351,7 @@ final class Link {
 
         @Override
         public void onNewNumbering() {
+            forerunners.onNewNumbering();
             parts.store.forgetSent();
             parts.counts.add(parts.config, Incident.NEW_NUMBERING);
             LOG.info("{} has begun a new numbering", sender);
@@ -364,7 +377,8 @@ final class Link {
             hasToldLoss = true;
             parts.counts.add(parts.config, Incident.LOSS);
             // A counterparty that keeps resetting raises one doubt an hour.
-            String suffix = "-" + Instant.now().truncatedTo(ChronoUnit.HOURS) + "-" + number;
+            String suffix =
+                    "-" + Times.toInstant(parts.scheduler.wallNs()).truncatedTo(ChronoUnit.HOURS) + "-" + number;
             String name = Reporter.nameOf(parts.config);
             String prefix = name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH - suffix.length()));
             parts.pipeline.add(new Pipeline.OpenGap(prefix + suffix, text));

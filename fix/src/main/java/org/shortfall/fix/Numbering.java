@@ -3,7 +3,6 @@ package org.shortfall.fix;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionBookmark;
 
@@ -62,12 +61,14 @@ final class Numbering {
     private Landmark latest;
     private Recovery recovery = new Recovery();
 
-    /** What was skipped before the counterparty had any report by which to show that it resends them. */
-    private @Nullable Recovery unproven;
+    /** The first number that was skipped before the counterparty had any report by which to show that it resends them, or 0. */
+    private int unprovenSkip;
+
+    /** How many were skipped so on this connection. */
+    private int unprovenCount;
 
     /** What has been learnt since nothing was last owed. */
     private static final class Recovery {
-        boolean afterDrop;
         boolean landmarkFound;
         boolean landmarkGone;
         boolean reportResent;
@@ -84,6 +85,7 @@ final class Numbering {
         landmark = start.landmark();
         latest = landmark;
         resendsReports = start.resendsReports();
+        unprovenSkip = start.unprovenSkip();
         missing.add(start.firstMissing(), next);
         for (int i = 0; i + 1 < start.dropped().size(); i += 2) {
             dropped.add(start.dropped().get(i), start.dropped().get(i + 1));
@@ -100,7 +102,8 @@ final class Numbering {
                 loggedOut,
                 dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
                 false,
-                resendsReports);
+                resendsReports,
+                unprovenSkip);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
@@ -108,7 +111,6 @@ final class Numbering {
         if (reset || number == 1 || number < next) {
             restart(1, loggedOut || connected, connected ? listener::onLoss : listener::onEarlierLoss);
         } else {
-            recovery.afterDrop |= !loggedOut;
             unconfirmed.add(landmark.number(), next);
             recovery.landmarkFound = false;
             isUndecided |= !connected;
@@ -175,6 +177,7 @@ final class Numbering {
         boolean known = isChecking(number) && message.equals(landmark) && !missing.contains(number);
         recovery.reportResent |= message.isKnown() && number < next && !has(number);
         resendsReports |= recovery.reportResent;
+        unprovenSkip = resendsReports ? 0 : unprovenSkip;
         // No report had come in the old numbering, so one under a number that it had used is of another.
         recovery.landmarkGone |= message.isKnown()
                 && !landmark.isKnown()
@@ -187,10 +190,7 @@ final class Numbering {
             latest = message;
         }
         conclude();
-        if (unproven != null && message.equals(landmark) && message.isKnown() && firstOwed() == Integer.MAX_VALUE) {
-            recovery.skipped = unproven.skipped;
-            recovery.firstSkipped = unproven.firstSkipped;
-            unproven = null;
+        if (unprovenSkip != 0 && message.equals(landmark) && message.isKnown() && firstOwed() == Integer.MAX_VALUE) {
             unconfirmed.add(number, number + 1);
         }
         return !known;
@@ -360,8 +360,8 @@ final class Numbering {
     }
 
     /**
-     * A GapFill over an absence is believed unless the counterparty has shown that it skips reports too. If the absence
-     * began with no Logout, and it has never resent one, its next report is asked for again to find out.
+     * A GapFill over an absence is believed unless the counterparty has shown that it skips reports too. If it
+     * has never resent one, its next report is asked for again to find out.
      */
     private void conclude() {
         if (!unconfirmed.isEmpty()) {
@@ -370,24 +370,33 @@ final class Numbering {
         if (!recovery.landmarkGone || (missing.isEmpty() && !recovery.reportResent)) {
             decideOnSame();
         }
-        landmark = latest;
+        // One that is gone stays until that has been judged, or a connection that ends first would take the finding
+        // with it.
+        landmark = recovery.landmarkGone && !missing.isEmpty() ? landmark : latest;
         if (!missing.isEmpty()) {
             return;
         }
-        if (!recovery.landmarkGone && recovery.afterDrop && !resendsReports && recovery.skipped > 0) {
-            unproven = recovery;
+        if (!recovery.landmarkGone && !resendsReports && recovery.skipped > 0) {
+            unprovenCount += recovery.skipped;
+            unprovenSkip = unprovenSkip == 0 ? recovery.firstSkipped : unprovenSkip;
         } else if (recovery.landmarkGone && !recovery.reportResent && recovery.skipped > 0) {
             resendsReports = false;
             listener.onLoss(
                     recovery.firstSkipped,
                     "it resends no reports, and skipped %s, from %d"
                             .formatted(messages(recovery.skipped), recovery.firstSkipped));
+        } else if (recovery.landmarkGone && !recovery.reportResent && unprovenSkip != 0) {
+            listener.onLoss(
+                    unprovenSkip,
+                    "it resends no reports, and skipped %s, from %d"
+                            .formatted(unprovenCount == 0 ? "messages" : messages(unprovenCount), unprovenSkip));
         } else if (recovery.landmarkGone && recovery.reportResent) {
             isUndecided = false;
             listener.onNewNumbering();
             listener.onEarlierLoss(
                     next, "it began a new numbering with no Logout seen, so the end of the old one may be gone");
         }
+        unprovenSkip = recovery.landmarkGone ? 0 : unprovenSkip;
         recovery = new Recovery();
         dropped.clear();
         garbledCopies.clear();

@@ -17,7 +17,7 @@ import quickfix.FileUtil;
 import quickfix.SessionID;
 
 /** A session's numbers on disk: one checksummed record, rewritten in place. */
-final class NumbersFile {
+class NumbersFile {
     private static final int CHECKED_BYTES = 4 * Integer.BYTES + Long.BYTES + 1;
     private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
 

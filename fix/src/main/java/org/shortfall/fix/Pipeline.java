@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -58,10 +59,6 @@ final class Pipeline implements AutoCloseable {
 
     private record Batch(List<Step> steps, CompletableFuture<Runnable> outcome) {}
 
-    private interface Task {
-        void run() throws InterruptedException;
-    }
-
     private final Saver saver;
     private final BlockingQueue<Step> gathered = new LinkedBlockingQueue<>();
     private final BlockingQueue<Batch> inFlight = new LinkedBlockingQueue<>();
@@ -69,19 +66,22 @@ final class Pipeline implements AutoCloseable {
     private final AtomicLong unsettledCharacters = new AtomicLong();
     private final Semaphore roomInFlight = new Semaphore(MOST_IN_FLIGHT);
     private final AtomicInteger unsettled = new AtomicInteger();
-    private final List<Thread> threads;
+    private final Scheduler scheduler;
+    private final List<Runnable> stops;
     private volatile long progressNs;
     private volatile boolean stopped;
 
-    Pipeline(String name, Saver saver) {
+    Pipeline(String name, Saver saver, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.saver = saver;
-        threads = List.of(repeat(name + "-send", this::sendNext), repeat(name + "-settle", this::settleNext));
+        stops = List.of(
+                repeat(name + "-send", gathered, this::sendNext), repeat(name + "-settle", inFlight, this::settleNext));
     }
 
     /** It never waits, so it may be called under a lock. */
     void add(Step step) {
         if (unsettled.get() == 0) {
-            progressNs = System.nanoTime();
+            progressNs = scheduler.monotonicNs();
         }
         unsettled.incrementAndGet();
         unsettledCharacters.addAndGet(charactersOf(step));
@@ -103,7 +103,7 @@ final class Pipeline implements AutoCloseable {
 
     /** How long steps have waited with none being saved. */
     Duration stalledFor() {
-        return unsettled.get() == 0 ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - progressNs);
+        return unsettled.get() == 0 ? Duration.ZERO : Duration.ofNanos(scheduler.monotonicNs() - progressNs);
     }
 
     boolean isStopped() {
@@ -146,7 +146,7 @@ final class Pipeline implements AutoCloseable {
                 run(then.action);
             }
         }
-        progressNs = System.nanoTime();
+        progressNs = scheduler.monotonicNs();
         unsettled.addAndGet(-steps.size());
         unsettledCharacters.addAndGet(
                 -steps.stream().mapToLong(Pipeline::charactersOf).sum());
@@ -181,24 +181,14 @@ final class Pipeline implements AutoCloseable {
         }
     }
 
-    private Thread repeat(String name, Task task) {
-        return Thread.ofPlatform().name(name).daemon().start(() -> {
-            try {
-                while (!stopped) {
-                    task.run();
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            } finally {
-                stopped = true;
-            }
-        });
+    private Runnable repeat(String name, Queue<?> work, Scheduler.Turn turn) {
+        return scheduler.repeat(new Scheduler.Job(name, () -> !work.isEmpty(), turn, () -> stopped = true));
     }
 
     /** The stored bookmark stays before whatever is unsaved, so that is asked for again after a restart. */
     @Override
     public void close() {
         stopped = true;
-        threads.forEach(Thread::interrupt);
+        stops.forEach(Runnable::run);
     }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Limits;
 
@@ -17,11 +16,11 @@ final class Reporter implements AutoCloseable {
     private final CopyFinder finder;
     private final List<ShardLine> lines;
 
-    Reporter(FixSession config, String node, ShardSender sender) {
-        finder = new CopyFinder(config, sender);
+    Reporter(FixSession config, String node, Shards shards, Scheduler scheduler) {
+        finder = new CopyFinder(config, shards, scheduler);
         String name = nameOf(config);
-        lines = IntStream.rangeClosed(1, sender.client().cluster().shardCount())
-                .mapToObj(shard -> new ShardLine(config.source(), name, node, shard, sender))
+        lines = IntStream.rangeClosed(1, shards.client().cluster().shardCount())
+                .mapToObj(shard -> new ShardLine(config.source(), name, node, shard, shards, scheduler))
                 .toList();
     }
 

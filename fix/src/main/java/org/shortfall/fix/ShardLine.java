@@ -10,7 +10,6 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import org.shortfall.client.ShardSender;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
@@ -38,21 +37,24 @@ final class ShardLine implements AutoCloseable {
     private final String session;
     private final String node;
     private final int shard;
-    private final ShardSender sender;
+    private final Shards shards;
     private final SequencedMap<Long, Waiting> waiting = new LinkedHashMap<>();
-    private final Thread thread;
+    private final Scheduler scheduler;
+    private final Runnable stop;
 
     // These are the thread's own.
     private final Map<Long, Acknowledged> acknowledged = new HashMap<>();
     private long seenPosition;
 
-    ShardLine(String source, String session, String node, int shard, ShardSender sender) {
+    ShardLine(String source, String session, String node, int shard, Shards shards, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.source = source;
         this.session = session;
         this.node = node;
         this.shard = shard;
-        this.sender = sender;
-        thread = Thread.ofVirtual().name("fix-" + session + "-shard-" + shard).start(this::run);
+        this.shards = shards;
+        stop = scheduler.repeat(
+                new Scheduler.Job("fix-" + session + "-shard-" + shard, this::hasWaiting, this::carryNext, () -> {}));
     }
 
     synchronized CompletableFuture<?> add(Status status) {
@@ -70,16 +72,14 @@ final class ShardLine implements AutoCloseable {
         return waiting.pollFirstEntry().getValue();
     }
 
-    private void run() {
-        try {
-            while (true) {
-                Waiting next = take();
-                carry(next.status);
-                next.saved.complete(true);
-            }
-        } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
-        }
+    private synchronized boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    private void carryNext() throws InterruptedException {
+        Waiting next = take();
+        carry(next.status);
+        next.saved.complete(true);
     }
 
     private void carry(Status status) throws InterruptedException {
@@ -105,7 +105,7 @@ final class ShardLine implements AutoCloseable {
                 status.continues(),
                 timing));
         if (!status.isLast()) {
-            acknowledged.put(status.connection(), new Acknowledged(status, System.nanoTime()));
+            acknowledged.put(status.connection(), new Acknowledged(status, scheduler.monotonicNs()));
         }
         if (!isTaken && status.state() != State.OPENING && status.state() != State.ABANDONED) {
             carryBeforeVersion5(status, before == null || before.status.state() == State.OPENING);
@@ -120,7 +120,8 @@ final class ShardLine implements AutoCloseable {
         if (status.state() == State.LOGGED_OUT) {
             save(SessionReport.State.LOGGED_OUT, 0);
         } else if (status.state() == State.LOGGED_ON
-                && status.provedNs().stream().anyMatch(provedNs -> System.nanoTime() - provedNs < MOST_BEHIND_NS)) {
+                && status.provedNs().stream()
+                        .anyMatch(provedNs -> scheduler.monotonicNs() - provedNs < MOST_BEHIND_NS)) {
             save(SessionReport.State.CAUGHT_UP, status.bookmark().next());
         }
     }
@@ -134,7 +135,7 @@ final class ShardLine implements AutoCloseable {
         Records body = new Records(ThreadLocalRandom.current().nextLong(), List.of(report));
         while (true) {
             try {
-                Receipt receipt = sender.send(shard, body).get();
+                Receipt receipt = shards.send(shard, body).get();
                 seenPosition = receipt.position();
                 return receipt.outcomes()[0] != Outcome.REFUSED;
             } catch (ExecutionException e) {
@@ -153,6 +154,6 @@ final class ShardLine implements AutoCloseable {
 
     @Override
     public void close() {
-        thread.interrupt();
+        stop.run();
     }
 }

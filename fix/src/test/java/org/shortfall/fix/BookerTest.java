@@ -186,6 +186,151 @@ class BookerTest {
         assertHolds();
     }
 
+    private String charged(String message, String fields) {
+        return message.replace("\00110=000", ("|" + fields + "|10=000").replace('|', '\001'));
+    }
+
+    @Test
+    void anUndatedCorrectionFindsItsTradeByTheTimeBehindAnAlias() {
+        String old = capture("571=R1|17=X|" + at(-1, "12:00:00"));
+        String today = capture("571=R1|17=Y|55=BETA|31=20");
+        String correction = capture("571=R9|572=R1|487=2|32=9|" + at(-1, "12:00:00"));
+        book(old, today);
+        book(correction);
+        assertHolds("ACME 9", "BETA 10");
+        open();
+        book(
+                capture("571=R1|17=X|" + at(-1, "12:00:00")),
+                capture("571=R1|17=Y|55=BETA|31=20"),
+                capture("571=R9|572=R1|487=2|32=9|" + at(-1, "12:00:00")));
+        assertHolds("ACME 9", "BETA 10");
+    }
+
+    @Test
+    void aCaptureCanCorrectBackToAnEarlierCorrectionsFigures() {
+        String sent = "|52=" + dayZero.format(BASIC_ISO_DATE) + "-12:00:0";
+        String first = capture("571=R|17=1|487=2|32=900" + sent + 1);
+        book(capture("571=R|17=1"), first, capture("571=R|17=1|487=2|32=150" + sent + 2));
+        assertThat(book(first, capture("97=Y|571=R|17=1|487=2|32=900" + sent + 3)))
+                .containsOnly(DUPLICATE);
+        assertHolds("ACME 150");
+        book(capture("571=R|17=1|487=2|32=900" + sent + 4));
+        assertHolds("ACME 900");
+    }
+
+    @Test
+    void anEveningsTradeIsTheSameUnderItsOtherDateForAllThatFollows() {
+        String evening = at(-1, "23:30:00");
+        String next = "75=" + dayZero.format(BASIC_ISO_DATE) + "|" + evening;
+        book(report("17=1|" + evening), report("17=2|150=G|19=1|32=9|" + at(-1, "23:40:00")));
+        assertThat(book(charged(capture("571=R|17=1|32=9|" + next), "12=5"))).containsExactly(DUPLICATE);
+        assertHolds("ACME 9");
+        assertEquity("-5");
+        book(capture("571=S|572=R|487=1|32=9|" + next));
+        assertHolds();
+        assertThat(book(report("17=3|" + evening), report("17=3|32=7|" + next))).containsExactly(SAVED, REJECTED);
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aFeeIsTheSameWithAndWithoutItsType() {
+        book(report("17=1|136=1|137=5"), charged(capture("571=R|17=1"), "136=1|137=5|139=4"));
+        assertEquity("-5");
+        assertHolds("ACME 10");
+        book(report("17=2|136=1|137=5|139=4"), charged(capture("571=S|17=2"), "136=1|137=7"));
+        assertFlagged("ACME 20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpreadsChargesAreBookedFromOneFormOnly(boolean isSummaryFirst) {
+        String summary = report(
+                "17=S|55=PAIR|442=3|31=0|12=10|136=1|137=200|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=1|637=20");
+        book(isSummaryFirst ? new String[] {summary} : new String[0]);
+        book(report("17=1|442=2|12=5"), report("17=2|442=2|55=BETA|54=2|31=20|12=5|136=1|137=200"), summary);
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-210");
+    }
+
+    @Test
+    void aCapturesChargesMayStandBeforeItsSides() {
+        book(capture("571=R|17=1|12=5"));
+        assertEquity("-5");
+    }
+
+    @Test
+    void netMoneyAloneIsComparedWithTheChargesThatAreBooked() {
+        book(
+                report("17=1|12=5|118=505"),
+                charged(capture("571=R|17=1"), "118=505"),
+                report("17=2|150=G|19=1|31=51|118=515"));
+        assertHolds("ACME 10");
+        book(report("17=3|150=G|19=2|31=51|118=525"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void netMoneyIsComparedForAStockThatIsDefinedLater() {
+        book(report("17=1|55=LATER|118=550"));
+        cluster.client.submit(Instrument.stock("LATER", 50 * ONE)).join();
+        assertFlagged("LATER 10");
+    }
+
+    @Test
+    void aRejectedReportsChargesAreAwaitedEvenOnceItsTradeIsBooked() {
+        book(report("17=1|12=5|423=9"), report("17=1"));
+        assertFlagged("ACME 10");
+        book(report("17=1|12=5"), report("17=1|12=5|423=9"));
+        assertHolds("ACME 10");
+        book(report("17=2"), report("17=2|12=5|423=9"));
+        assertFlagged("ACME 20");
+    }
+
+    @Test
+    void aRejectedReportOfOtherFiguresFlagsThoughItsIdentityIsBooked() {
+        book(report("17=1"), report("17=1|423=9"));
+        assertHolds("ACME 10");
+        book(report("17=1|32=900|423=9"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aCorrectionThatNamesNoContractIsReadInItsTradesTerms() {
+        book(report("17=1|55=ESH7"), report("17=2|150=G|19=1|55=ES|15=USD|12=0.01|13=2"));
+        assertHolds("ESH7 10");
+        assertEquity("-250");
+        assertThat(book(report("17=3|150=G|19=1|55=|15=EUR"))).containsExactly(REJECTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"55=", "55=UNDEFINED"})
+    void aBustsPriceIsComparedThoughItNamesNoKnownInstrument(String symbol) {
+        book(report("17=1"), report("17=2|150=H|19=1|31=9|" + symbol));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aStockIsNoRootOfAnUndefinedClassOfIt() {
+        book(report("17=1|65=PRA"), report("17=2|150=G|19=1"));
+        assertHolds("ACME 10");
+    }
+
+    @Test
+    void aRejectedBustCanBeSentAgainWithNoFigures() {
+        book(report("17=1"));
+        book(report("17=2|150=H|19=1|32=4"));
+        book(report("17=2|150=H|19=1|55=|32=|31="));
+        assertHolds();
+    }
+
+    @Test
+    void aBustThatStatesTheCorrectedFiguresMayComeFirst() {
+        book(report("17=3|150=H|19=1|32=9"));
+        book(report("17=1"));
+        book(report("17=2|150=G|19=1|32=9"));
+        assertHolds();
+    }
+
     @Test
     void chargesWaitWithTheirTrade() {
         book(report("17=1|55=LATE|12=4"));

@@ -30,7 +30,7 @@ class PipelineTest {
 
     @Test
     void nothingPassesAnUnsavedMessage() throws Exception {
-        try (Pipeline pipeline = new Pipeline("test", this::call)) {
+        try (Pipeline pipeline = new Pipeline("test", this::call, Scheduler.SYSTEM)) {
             Pipeline.Step message = new Pipeline.Book(new FixEnvelope("", "8", 2));
             pipeline.add(message);
             Call first = calls.take();
@@ -50,7 +50,7 @@ class PipelineTest {
 
     @Test
     void batchesThatAShardLeavesUnansweredHoldUpNoLaterOnes() throws Exception {
-        try (Pipeline pipeline = new Pipeline("test", this::call)) {
+        try (Pipeline pipeline = new Pipeline("test", this::call, Scheduler.SYSTEM)) {
             for (int number = 1; number < 300; number++) {
                 Pipeline.Step message = new Pipeline.Book(new FixEnvelope("", "8", number));
                 pipeline.add(message);
@@ -70,7 +70,7 @@ class PipelineTest {
             }
             return CompletableFuture.completedFuture(() -> {});
         };
-        try (Pipeline pipeline = new Pipeline("test", saver)) {
+        try (Pipeline pipeline = new Pipeline("test", saver, Scheduler.SYSTEM)) {
             Pipeline.Step trade = new Pipeline.Book(new FixEnvelope("", "8", 2));
             Pipeline.Step bust = new Pipeline.Book(new FixEnvelope("", "8", 3));
             pipeline.add(trade);
@@ -84,7 +84,7 @@ class PipelineTest {
 
     @Test
     void failedBatchesGoAgainTogether() throws Exception {
-        try (Pipeline pipeline = new Pipeline("test", this::call)) {
+        try (Pipeline pipeline = new Pipeline("test", this::call, Scheduler.SYSTEM)) {
             List<Call> failing = new ArrayList<>();
             for (int number = 1; number <= 4; number++) {
                 pipeline.add(new Pipeline.Book(new FixEnvelope("", "8", number)));
@@ -108,7 +108,7 @@ class PipelineTest {
                 throw new IllegalStateException("in answering");
             });
         };
-        try (Pipeline pipeline = new Pipeline("test", saver)) {
+        try (Pipeline pipeline = new Pipeline("test", saver, Scheduler.SYSTEM)) {
             pipeline.add(new Pipeline.Then(() -> done.add("bookmark")));
             FixCluster.await(() -> !done.isEmpty());
             assertThat(pipeline.isStopped()).isFalse();

@@ -39,8 +39,12 @@ final class RawVenue implements AutoCloseable {
     }
 
     static String frame(FixSession session, int number, String type, String body) {
-        String rest = "35=%s|49=%s|56=%s|34=%d|52=20270105-12:00:00|%s"
-                .formatted(type, session.senderCompId(), session.targetCompId(), number, body);
+        return frame(session, number, type, "20270105-12:00:00", body);
+    }
+
+    static String frame(FixSession session, int number, String type, String sentAt, String body) {
+        String rest = "35=%s|49=%s|56=%s|34=%d|52=%s|%s"
+                .formatted(type, session.senderCompId(), session.targetCompId(), number, sentAt, body);
         String text = ("8=FIX.4.4|9=" + rest.length() + "|" + rest).replace('|', '\001');
         return text + "10=%03d\001".formatted(text.chars().sum() % 256);
     }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param dropped the missing numbers that a live connection lost, as the start and the exclusive end of each run
  * @param answersProbes the counterparty has been seen to answer a TestRequest
  * @param resendsReports it has been seen to resend a report
+ * @param unprovenSkip the first number that it gap-filled over an absence before it had shown that; otherwise zero
  */
 public record SessionBookmark(
         int firstMissing,
@@ -20,9 +21,21 @@ public record SessionBookmark(
         long fingerprint,
         List<Integer> dropped,
         boolean answersProbes,
-        boolean resendsReports) {
+        boolean resendsReports,
+        int unprovenSkip) {
     public static final int MOST_DROPPED_RUNS = 32;
     public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
+
+    public SessionBookmark(
+            int firstMissing,
+            int next,
+            int landmark,
+            long fingerprint,
+            List<Integer> dropped,
+            boolean answersProbes,
+            boolean resendsReports) {
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0);
+    }
 
     public SessionBookmark {
         Limits.whole("the number of dropped runs", dropped.size() / 2, 0, MOST_DROPPED_RUNS);

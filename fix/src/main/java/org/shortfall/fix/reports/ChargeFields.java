@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
 import org.shortfall.model.Decimals;
@@ -21,22 +22,52 @@ import org.shortfall.model.naming.Denomination;
  * Reads a report's commission, fees and accrued interest.
  *
  * @param defined the instrument that was traded; null for a spread, or if it is not defined
+ * @param mayBeStock it is not defined, and nothing says that it is of another kind
  * @param price as it is booked
  */
-record ChargeFields(Heading heading, @Nullable Instrument defined, long price) {
-    /** A venue rounds each part of NetMoney to the cent. */
-    private static final BigDecimal ROUNDING = new BigDecimal("0.05");
+record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBeStock, long price) {
+    private static final List<Field> AMOUNTS =
+            List.of(Field.COMMISSION, Field.MISC_FEE_AMT, Field.ACCRUED_INTEREST_AMT);
 
-    static boolean areIn(Tags report) {
-        return report.has(Field.COMMISSION)
-                || report.has(Field.MISC_FEE_AMT)
-                || report.has(Field.ACCRUED_INTEREST_AMT)
-                || report.has(Field.NET_MONEY);
+    static boolean areIn(Heading heading) {
+        return areIn(heading.own()) || (heading.form() == Heading.Form.TRADE_CAPTURE && areIn(shared(heading)));
+    }
+
+    private static boolean areIn(Tags tags) {
+        return tags.has(Field.COMMISSION)
+                || tags.has(Field.MISC_FEE_AMT)
+                || tags.has(Field.ACCRUED_INTEREST_AMT)
+                || tags.has(Field.NET_MONEY);
+    }
+
+    /** It never refuses. */
+    static boolean chargesSomething(Heading heading) {
+        return Stream.of(heading.own(), shared(heading))
+                .flatMap(tags -> AMOUNTS.stream().flatMap(tags::every))
+                .anyMatch(amount -> !amount.matches("[-0. ]*"));
+    }
+
+    private static Tags shared(Heading heading) {
+        return heading.report().has(Field.NO_SIDES) ? heading.report().before(Field.NO_SIDES) : heading.own();
+    }
+
+    /** A capture may state a charge before its sides, if only one of them is ours. */
+    private Tags where(Field field) {
+        if (heading.own().has(field) || !shared(heading).has(field)) {
+            return heading.own();
+        }
+        if (heading.report().group(Field.NO_SIDES, Field.SIDE).stream()
+                        .filter(side -> Parties.account(side).isPresent())
+                        .count()
+                > 1) {
+            throw new InvalidInputException(field + " stands before the sides, and may be either's");
+        }
+        return shared(heading);
     }
 
     /** Throws if they can't be known exactly. */
     List<Charge> read() {
-        Tags own = heading.own();
+        Tags own = where(Field.COMMISSION);
         Map<String, Charge> byKind = new LinkedHashMap<>();
         if (own.has(Field.COMMISSION)) {
             BigDecimal amount = own.number(Field.COMMISSION);
@@ -48,7 +79,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, long price) {
             };
             add(byKind, "commission", own.text(Field.COMM_CURRENCY), amount);
         }
-        for (Tags fee : fees(own)) {
+        for (Tags fee : fees(where(Field.MISC_FEE_AMT))) {
             BigDecimal amount = fee.number(Field.MISC_FEE_AMT);
             amount = switch (amount.signum() == 0 ? "" : fee.text(Field.MISC_FEE_BASIS)) {
                 case "", "0" -> amount;
@@ -56,15 +87,19 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, long price) {
                 case "2" -> amount.multiply(gross(fee, Field.MISC_FEE_CURR));
                 default -> throw fee.invalid(Field.MISC_FEE_BASIS, "absolute, per unit or a percentage");
             };
-            add(byKind, ("fee " + fee.text(Field.MISC_FEE_TYPE)).strip(), fee.text(Field.MISC_FEE_CURR), amount);
+            add(
+                    byKind,
+                    (Charge.FEE + " " + fee.text(Field.MISC_FEE_TYPE)).strip(),
+                    fee.text(Field.MISC_FEE_CURR),
+                    amount);
         }
-        if (own.has(Field.ACCRUED_INTEREST_AMT)) {
-            BigDecimal amount = own.number(Field.ACCRUED_INTEREST_AMT);
+        if (where(Field.ACCRUED_INTEREST_AMT).has(Field.ACCRUED_INTEREST_AMT)) {
+            BigDecimal amount = where(Field.ACCRUED_INTEREST_AMT).number(Field.ACCRUED_INTEREST_AMT);
             add(byKind, "accrued interest", "", amount.signum() == 0 ? amount : paidBySide(amount));
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
-        requireNetMoney(charges);
+        compareNetMoney(charges);
         return charges;
     }
 
@@ -100,24 +135,33 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, long price) {
         });
     }
 
-    /** NetMoney may include a charge that no field states. Only for a stock is it plain what else it is made of. */
-    private void requireNetMoney(List<Charge> charges) {
-        Tags own = heading.own();
+    /** NetMoney may include a charge that no field states. Only for a stock is it plain what else it is made of. A capture or a correction
+     * may leave out the charges that are booked already, so the shard is given its total to compare. */
+    private void compareNetMoney(List<Charge> charges) {
+        Tags own = where(Field.NET_MONEY);
         if (!own.has(Field.NET_MONEY) || own.number(Field.NET_MONEY).signum() == 0) {
             return;
         }
-        boolean isComparable = defined != null
-                && defined.kind() == Kind.STOCK
+        boolean isComparable = (defined == null ? mayBeStock : defined.kind() == Kind.STOCK)
                 && !Denomination.of(heading.currency()).inHundredths()
                 && isOwnCurrency(heading.report().first(Field.SETTL_CURRENCY))
                 && charges.stream().allMatch(charge -> isOwnCurrency(charge.currency()));
-        if (isComparable) {
-            BigDecimal charged = charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
-            BigDecimal net = gross(own, Field.NONE).add(paidBySide(charged));
-            if (net.abs().subtract(own.number(Field.NET_MONEY).abs()).abs().compareTo(ROUNDING) > 0) {
-                throw own.invalid(Field.NET_MONEY, "the price with the charges that are stated");
-            }
+        if (!isComparable) {
+            return;
         }
+        BigDecimal gross = defined == null ? size().multiply(Decimals.toBigDecimal(price)) : gross(own, Field.NONE);
+        BigDecimal charged = charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal stated = own.number(Field.NET_MONEY).abs();
+        if (gross.add(paidBySide(charged)).abs().subtract(stated).abs().compareTo(Charge.ROUNDING) <= 0) {
+            return;
+        }
+        if (heading.form() != Heading.Form.TRADE_CAPTURE && heading.event() == Event.TRADE) {
+            throw own.invalid(Field.NET_MONEY, "the price with the charges that are stated");
+        }
+        charges.add(new Charge(
+                Charge.TOTAL,
+                "",
+                paidBySide(stated.subtract(gross)).setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)));
     }
 
     private boolean isOwnCurrency(String currency) {

@@ -22,6 +22,10 @@ record Extras(
         boolean isPossResend) {
     static final Extras NONE = new Extras(List.of(), "", false, null, "", false);
 
+    Extras withCharges(List<Charge> others) {
+        return new Extras(others, flaw, namesNoKind, busted, execId, isPossResend);
+    }
+
     /** Empty if there is nothing to say. */
     List<ReportDetails> details(ExecutionId id, boolean isOfTrade) {
         return charges.isEmpty() && !namesNoKind && busted == null

@@ -29,6 +29,7 @@ final class Field {
     static final Field ALLOC_ID = new Field("AllocID", 70);
     static final Field TRADE_DATE = new Field("TradeDate", 75);
     static final Field ALLOC_ACCOUNT = new Field("AllocAccount", 79);
+    static final Field POSS_DUP_FLAG = new Field("PossDupFlag", 43);
     static final Field POSS_RESEND = new Field("PossResend", 97);
     static final Field SECURITY_DESC = new Field("SecurityDesc", 107);
     static final Field NET_MONEY = new Field("NetMoney", 118);

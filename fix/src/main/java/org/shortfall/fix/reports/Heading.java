@@ -16,9 +16,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Charge;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
@@ -221,6 +223,32 @@ final class Heading {
                         account(), Times.toNs(tradeDate().atStartOfDay(zone()).toInstant()), tradeTimeNs()));
     }
 
+    /** The doubt about the charges of a trade that can't be booked. A file may bring the trade, but has no charges. */
+    Stream<UnbookedReport> unbookedCharges(String cause) {
+        ExecutionId id = form != Form.OTHER && ifReadable(this::event) == Event.TRADE ? ifReadable(this::id) : null;
+        return id == null || !ChargeFields.chargesSomething(this)
+                ? Stream.of()
+                : Stream.of(new UnbookedReport(
+                        id.source(),
+                        id.tradeDate(),
+                        id.derived(Charge.OF).execId(),
+                        id.account(),
+                        id.side(),
+                        report.first(Field.SYMBOL),
+                        cause));
+    }
+
+    /** What a trade that can't be booked says of itself, if it has an identity. */
+    Stream<Meaning.Refused> refusedTrade() {
+        ExecutionId id = form != Form.OTHER && ifReadable(this::event) == Event.TRADE ? ifReadable(this::id) : null;
+        return Stream.ofNullable(id)
+                .map(own -> new Meaning.Refused(
+                        own,
+                        report.first(Field.SYMBOL),
+                        ifReadable(() ->
+                                Quantity.of("", report.number(Field.LAST_QTY)).abs())));
+    }
+
     UnbookedReport unbooked(String cause) {
         return unbooked(requireNonNullElse(ifReadable(this::account), own.first(Field.ACCOUNT)), cause);
     }
@@ -270,7 +298,7 @@ final class Heading {
             return report.find(Field.EXEC_ID).orElse(given);
         }
         String name = ofReport(given);
-        if (!refs().contains(name) && report.has(Field.TRADE_REPORT_REF_ID)) {
+        if (hasOwnReportId()) {
             return name;
         }
         // Some venues keep a trade's TradeReportID for all that is later said of it.
@@ -282,6 +310,20 @@ final class Heading {
                                 report.text(Field.LAST_QTY),
                                 report.text(Field.LAST_PX),
                                 report.text(Field.TRANSACT_TIME));
+    }
+
+    private boolean hasOwnReportId() {
+        return !refs().contains(ofReport(givenId())) && report.has(Field.TRADE_REPORT_REF_ID);
+    }
+
+    /** See {@link Notice.Target}. */
+    boolean isNamedByContent() {
+        return form == Form.TRADE_CAPTURE
+                && event() == Event.CORRECTION
+                && !hasOwnReportId()
+                && !report.first(Field.POSS_RESEND).equals("Y")
+                && (report.has(Field.ORIG_SENDING_TIME)
+                        || !report.first(Field.POSS_DUP_FLAG).equals("Y"));
     }
 
     private String givenId() {

@@ -4,7 +4,9 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
@@ -19,6 +21,8 @@ import org.shortfall.model.UnknownTime;
  * @param extras one for each notice
  * @param amends null unless it is a bust or a correction
  * @param isTentative it is refused, or is in an undefined instrument, which a very recent definition might change
+ * @param refused the trades that it reports, if it is refused
+ * @param text the message, if it must be read again once its trade is found; otherwise empty
  */
 record Meaning(
         String type,
@@ -31,7 +35,12 @@ record Meaning(
         List<UnknownTime> unknownTimes,
         List<Extras> extras,
         @Nullable Amends amends,
-        boolean isTentative) {
+        boolean isTentative,
+        List<Refused> refused,
+        String text) {
+    /** Its size is null if that can't be read. */
+    record Refused(ExecutionId id, String symbol, @Nullable Quantity size) {}
+
     /** See {@link UnbookedAmendment}. */
     record Amends(@Nullable LocalDate madeOn, String content) {}
 

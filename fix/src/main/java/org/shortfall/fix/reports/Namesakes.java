@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
@@ -63,6 +64,26 @@ record Namesakes(Sightings sightings) {
                 .map(Execution::id)
                 .filter(leg -> named.add(leg.side()))
                 .map(leg -> new ExecutionAlias(leg.withExecId(spread.id().execId()), leg.execId()))
+                .toList();
+    }
+
+    /** A shard passes over the doubt about a refused trade whose identity is booked, so one with other figures needs its own. */
+    List<UnbookedReport> underBookedId(Meaning.Refused refused, String cause) {
+        ExecutionId id = refused.id();
+        return sightings.among(List.of(id)).stream()
+                .flatMap(seen -> Stream.ofNullable(seen.trade()))
+                .filter(booked -> (refused.size() != null
+                                && refused.size().signum() != 0
+                                && !refused.size().equals(booked.exactSize()))
+                        || !booked.instrument().startsWith(refused.symbol()))
+                .map(_ -> new UnbookedReport(
+                        id.source(),
+                        id.tradeDate(),
+                        "",
+                        id.account(),
+                        id.side(),
+                        refused.symbol(),
+                        "execution %s is booked with other figures, and %s".formatted(id.execId(), cause)))
                 .toList();
     }
 

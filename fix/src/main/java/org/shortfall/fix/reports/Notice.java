@@ -83,6 +83,8 @@ sealed interface Notice {
      * How a bust or correction names its trade.
      *
      * @param id its own identity, whose date is a guess unless {@code isDated}
+     * @param isNamedByContent it is a correction with no id of its own, which may bring back an earlier one's figures, and it
+     *     shows when it was first sent
      * @param sentNs see {@link Heading#sentNs}, and {@link Heading#placeNs} for {@code placeNs}
      */
     record Target(
@@ -91,6 +93,7 @@ sealed interface Notice {
             boolean isDated,
             long timeNs,
             boolean isCapture,
+            boolean isNamedByContent,
             long sentNs,
             long placeNs) {
         public Target {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
@@ -57,7 +58,11 @@ final class Planner {
     private final Spreads spreads;
     private final Targets targets;
     private final Namesakes namesakes;
+    private final SpreadCharges spreadCharges;
     private ReportReader reader;
+
+    /** Whether a correction in this batch states charges, which must not pass those of its trade. */
+    private boolean correctsCharges;
 
     Planner(FixSession session, ClusterDirectory directory, ShortfallClient client, Unsaved unsaved) {
         this.session = session;
@@ -66,6 +71,7 @@ final class Planner {
         sightings = new Sightings(client, unsaved);
         reader = new ReportReader(session, Directory.of(List.of()));
         spreads = new Spreads(sightings);
+        spreadCharges = new SpreadCharges(sightings);
         namesakes = new Namesakes(sightings);
         targets = new Targets(sightings, spreads);
     }
@@ -102,8 +108,13 @@ final class Planner {
 
     private Planned plan(List<Meaning> meanings, boolean wereRefused) {
         sightings.beginBatch();
+        correctsCharges = meanings.stream()
+                .anyMatch(meaning -> meaning.amends() != null
+                        && meaning.extras().stream()
+                                .anyMatch(extras -> !extras.charges().isEmpty()));
         List<ExecutionId> wanted = new ArrayList<>();
         for (Meaning meaning : meanings) {
+            meaning.refused().forEach(trade -> wanted.add(trade.id()));
             for (int i = 0; i < meaning.notices().size(); i++) {
                 addLookUps(meaning.notices().get(i), wereRefused, wanted);
                 wanted.addAll(Namesakes.toLookUp(
@@ -151,9 +162,24 @@ final class Planner {
         }
     }
 
-    private Plan plan(Meaning meaning, boolean wasRefused) {
+    /** A bust or correction that names no contract is read again in its trade's terms, if that has come. */
+    private Meaning inItsTradesTerms(Meaning meaning) {
+        return meaning.text().isEmpty()
+                        || meaning.notices().isEmpty()
+                        || !(meaning.notices().getFirst() instanceof Notice.Amended amended)
+                ? meaning
+                : targets.tradeOf(amended.target())
+                        .map(trade -> reader.translate(meaning.text(), trade.instrument()))
+                        .orElse(meaning);
+    }
+
+    private Plan plan(Meaning read, boolean wasRefused) {
+        Meaning meaning = inItsTradesTerms(read);
         Plan plan = new Plan(meaning);
         meaning.doubts().forEach(plan.notes::add);
+        for (Meaning.Refused trade : meaning.refused()) {
+            plan.notes.addAll(namesakes.underBookedId(trade, meaning.refusal()));
+        }
         meaning.unknownTimes().forEach(plan.notes::add);
         if (!meaning.refs().isEmpty() && !meaning.doubts().isEmpty()) {
             plan.notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs(), meaning));
@@ -200,7 +226,9 @@ final class Planner {
                 (ExecutionId) ((Report) step.reports().getFirst()).id();
         };
         boolean isOfTrade = plan.meaning.amends() == null;
-        extras.details(charged, isOfTrade).forEach((isOfTrade ? plan.later : plan.before)::add);
+        extras.withCharges(chargesToBook(notice, extras, charged, plan))
+                .details(charged, isOfTrade)
+                .forEach((!isOfTrade ? plan.before : correctsCharges ? plan.notes : plan.later)::add);
         if (extras.flaw().isEmpty()) {
             return plan;
         }
@@ -214,6 +242,26 @@ final class Planner {
                 "",
                 charged.execId() + ": " + cause));
         return plan.refused(cause);
+    }
+
+    private List<Charge> chargesToBook(Notice notice, Extras extras, ExecutionId charged, Plan plan) {
+        if (extras.charges().isEmpty()) {
+            return extras.charges();
+        }
+        return switch (notice) {
+            case Notice.Traded leg
+            when !leg.order().isEmpty() && spreads.asksAbout(leg) ->
+                spreadCharges.ofThisForm(extras.charges(), charged, leg.order(), false, plan.notes::add);
+            case Notice.Spread summary
+            when !summary.order().isEmpty() ->
+                spreadCharges.ofThisForm(
+                        extras.charges(),
+                        charged,
+                        summary.order(),
+                        true,
+                        summary.legs().isEmpty() ? _ -> {} : plan.notes::add);
+            default -> extras.charges();
+        };
     }
 
     private static void addClaims(Input report, Meaning meaning, List<Input> notes) {

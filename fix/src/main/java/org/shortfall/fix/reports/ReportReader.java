@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Heading.Form;
@@ -56,6 +57,11 @@ final class ReportReader {
     }
 
     Meaning translate(String text) {
+        return translate(text, "");
+    }
+
+    /** @param traded the instrument of the trade that it amends, or empty if that is not known */
+    Meaning translate(String text, String traded) {
         Tags sent = Tags.parse(text, table);
         String type = sent.first(Field.MSG_TYPE);
         String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
@@ -65,7 +71,8 @@ final class ReportReader {
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
             return new Meaning(
-                    type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), List.of(), null, false);
+                    type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), List.of(), null, false,
+                    List.of(), "");
         }
         Form form = formOf(reportType, isWrapped);
         boolean isCapture = form == Form.TRADE_CAPTURE;
@@ -84,8 +91,8 @@ final class ReportReader {
             List<Notice> notices = new ArrayList<>(headings.size());
             List<Extras> extras = new ArrayList<>(headings.size());
             for (int i = 0; !isIdle && i < headings.size(); i++) {
-                notices.add(notice(headings.get(i), securities));
-                extras.add(extras(headings.get(i), notices.getLast(), securities));
+                notices.add(notice(headings.get(i), securities, traded));
+                extras.add(extras(headings.get(i), notices.getLast(), securities, traded));
             }
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
@@ -107,13 +114,17 @@ final class ReportReader {
                     times,
                     extras,
                     headings.getFirst().amends(),
-                    isTentative);
+                    isTentative,
+                    List.of(),
+                    textIfNamesNoContract(text, headings.getFirst()));
         } catch (RuntimeException e) {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
                     e instanceof InvalidInputException ? String.valueOf(e.getMessage()) : "it can't be read: " + e;
             List<UnbookedReport> doubts = headings.stream()
-                    .flatMap(heading -> heading.unbookedForEach(cause))
+                    .flatMap(heading -> Stream.concat(
+                            heading.unbookedForEach(cause),
+                            isSummaryIfReadable(report) ? Stream.of() : heading.unbookedCharges(cause)))
                     .toList();
             return new Meaning(
                     type,
@@ -126,8 +137,21 @@ final class ReportReader {
                     List.of(),
                     List.of(),
                     headings.getFirst().amends(),
-                    true);
+                    true,
+                    headings.stream().flatMap(Heading::refusedTrade).toList(),
+                    "");
         }
+    }
+
+    private static boolean isSummaryIfReadable(Tags report) {
+        return Boolean.TRUE.equals(Heading.ifReadable(() -> isSummary(report)));
+    }
+
+    private static String textIfNamesNoContract(String text, Heading heading) {
+        Tags report = heading.report();
+        boolean statesKind =
+                report.has(Field.SYMBOL) && (report.has(Field.SECURITY_TYPE) || report.has(Field.CFI_CODE));
+        return heading.event() == Event.TRADE || statesKind ? "" : text;
     }
 
     private static Form formOf(String type, boolean isWrapped) {
@@ -155,7 +179,7 @@ final class ReportReader {
                 .toList();
     }
 
-    private static Notice notice(Heading heading, Securities securities) {
+    private static Notice notice(Heading heading, Securities securities, String traded) {
         Tags report = heading.report();
         Event event = heading.event();
         if (isSummary(report)) {
@@ -172,8 +196,9 @@ final class ReportReader {
         if (size.signum() < 0 || (size.signum() == 0 && event == Event.TRADE)) {
             throw report.invalid(Field.LAST_QTY, "positive");
         }
-        securities.requireUnits(report, block, name, size.toBigDecimal());
-        long price = securities.price(report, block, name, heading.currency());
+        String meant = securities.meantBy(report, name, traded);
+        securities.requireUnits(report, block, meant, size.toBigDecimal());
+        long price = securities.price(report, block, meant, heading.currency());
         if (event == Event.CORRECTION) {
             return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price));
         }
@@ -184,35 +209,38 @@ final class ReportReader {
                 heading.capture());
     }
 
-    private static Extras extras(Heading heading, Notice notice, Securities securities) {
+    private static Extras extras(Heading heading, Notice notice, Securities securities, String traded) {
         Tags report = heading.report();
         boolean isPossResend = report.message().first(Field.POSS_RESEND).equals("Y");
         String execId =
                 notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
         if (heading.event() == Event.BUST) {
-            ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(heading, securities) : null;
+            ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(heading, securities, traded) : null;
             boolean namesNoKind = busted != null && securities.namesNoKind(report, busted.instrument());
             return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
         }
         Notice.Figures figures = switch (notice) {
-            case Notice.Traded traded ->
-                new Notice.Figures(
-                        traded.execution().instrument(),
-                        Quantity.ZERO,
-                        traded.execution().price());
+            case Notice.Traded(Execution fill, String _, boolean _, Notice.Capture _) ->
+                new Notice.Figures(fill.instrument(), Quantity.ZERO, fill.price());
             case Notice.Amended amended -> amended.figures();
             default -> null;
         };
         String name = figures == null ? "" : figures.instrument();
         boolean namesNoKind = notice instanceof Notice.Amended && securities.namesNoKind(report, name);
-        if (!ChargeFields.areIn(heading.own())) {
+        if (!ChargeFields.areIn(heading)) {
             return namesNoKind || isPossResend || !execId.isEmpty()
                     ? new Extras(List.of(), "", namesNoKind, null, execId, isPossResend)
                     : Extras.NONE;
         }
         try {
-            Instrument defined = name.isEmpty() ? null : securities.definition(name);
-            List<Charge> charges = new ChargeFields(heading, defined, figures == null ? 0 : figures.price()).read();
+            String meant = figures == null ? "" : securities.meantBy(report, name, traded);
+            Instrument defined = meant.isEmpty() ? null : securities.definition(meant);
+            boolean mayBeStock = defined == null
+                    && notice instanceof Notice.Traded
+                    && (securities.namesNoKind(report, name)
+                            || report.first(Field.SECURITY_TYPE).equals("CS"));
+            List<Charge> charges =
+                    new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price()).read();
             return new Extras(charges, "", namesNoKind, null, execId, isPossResend);
         } catch (InvalidInputException e) {
             return new Extras(List.of(), String.valueOf(e.getMessage()), namesNoKind, null, execId, isPossResend);
@@ -220,7 +248,7 @@ final class ReportReader {
     }
 
     /** A bust needs no figures, so what can't be read of them is passed over. Null if nothing is left. */
-    private static ReportDetails.@Nullable Busted busted(Heading heading, Securities securities) {
+    private static ReportDetails.@Nullable Busted busted(Heading heading, Securities securities, String traded) {
         Tags report = heading.report();
         String name = requireNonNullElse(
                 Heading.ifReadable(() -> securities.name(report, heading.id().tradeDate())), "");
@@ -228,14 +256,17 @@ final class ReportReader {
         String known = securities.definition(name) == null && securities.namesNoKind(report, name) ? "" : name;
         Quantity size = Heading.ifReadable(
                 () -> Quantity.of("", report.number(Field.LAST_QTY)).abs());
-        Long price = known.isEmpty()
+        String meant = securities.meantBy(report, known, traded);
+        Long price = meant.isEmpty()
                 ? null
                 : Heading.ifReadable(
-                        () -> securities.price(report, InstrumentFields.REPORT, known, heading.currency()));
-        return known.isEmpty() && size == null
+                        () -> securities.price(report, InstrumentFields.REPORT, meant, heading.currency()));
+        return meant.isEmpty() && size == null
                 ? null
                 : new ReportDetails.Busted(
-                        known, requireNonNullElse(size, Quantity.ZERO), requireNonNullElse(price, 0L));
+                        meant.equals(known) ? known : "",
+                        requireNonNullElse(size, Quantity.ZERO),
+                        requireNonNullElse(price, 0L));
     }
 
     private static Notice summary(Heading heading, Securities securities, Event event) {
@@ -275,6 +306,7 @@ final class ReportReader {
                 heading.isDated(),
                 heading.timeNs(),
                 heading.form() == Form.TRADE_CAPTURE,
+                heading.isNamedByContent(),
                 heading.sentNs(),
                 heading.placeNs());
     }

@@ -24,6 +24,7 @@ import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.Roots;
 import org.shortfall.model.naming.Symbols;
 
 /** Reads which instrument one report or its leg is in, and its price in that instrument's units. */
@@ -77,6 +78,15 @@ final class Securities {
                 && !report.has(Field.SECURITY_TYPE)
                 && !report.has(Field.CFI_CODE)
                 && !namesAContract(name, defined);
+    }
+
+    /** The instrument in whose terms a bust or correction is read: its trade's, if it names none or only a root. */
+    String meantBy(Tags report, String name, String traded) {
+        boolean meansIt = name.isEmpty()
+                || (!traded.isEmpty()
+                        && namesNoKind(report, name)
+                        && Roots.isRootOf(name, definition(name) != null, traded, definition(traded)));
+        return meansIt ? traded : name;
     }
 
     private static boolean namesAContract(String name, @Nullable Instrument defined) {

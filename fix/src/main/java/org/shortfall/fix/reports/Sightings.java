@@ -3,13 +3,18 @@ package org.shortfall.fix.reports;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Sighting;
@@ -73,11 +78,33 @@ final class Sightings {
                 .toList();
     }
 
+    /** The trade that a report is, names or amends, even if some of the way there is not saved yet. */
+    Optional<Execution> tradeOf(Sighting seen) {
+        Set<ExecutionId> passed = new HashSet<>();
+        Optional<Sighting> at = Optional.of(seen);
+        while (at.isPresent() && at.get().trade() == null && passed.add(at.get().id())) {
+            ExecutionId id = at.get().id();
+            ExecutionId named = switch (onItsWay(id).orElse(null)) {
+                case ExecutionAlias alias -> alias.target();
+                case Amendment.OfExecution amendment -> amendment.target();
+                // It may have been saved since it was seen.
+                case null, default -> {
+                    known.remove(id);
+                    yield id;
+                }
+            };
+            at = among(List.of(named)).stream().findFirst();
+        }
+        return at.map(Sighting::trade);
+    }
+
     boolean has(ExecutionId id) {
         return !among(List.of(id)).isEmpty();
     }
 
     private static Sighting sighting(ExecutionId id, Input report) {
-        return new Sighting(id, report instanceof Execution trade ? trade.timeNs() : 0);
+        return report instanceof Execution trade
+                ? new Sighting(id, trade.timeNs(), trade, 0)
+                : new Sighting(id, 0, null, report instanceof ExecutionCorrection correction ? correction.timeNs() : 0);
     }
 }

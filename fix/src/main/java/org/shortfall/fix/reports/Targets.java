@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,9 +65,17 @@ final class Targets {
                 .filter(each -> each.id().tradeDate().equals(trade.tradeDate()))
                 .toList();
         long tradeNs = ofDate.stream().mapToLong(Sighting::timeNs).max().orElse(0);
-        if (tradeNs != 0
-                && target.timeNs() - tradeNs > RECENT_NS
-                && found.stream().anyMatch(other -> other.tradeDate().isBefore(trade.tradeDate()))) {
+        List<Execution> meant = target.isDated()
+                ? List.of()
+                : seen.stream()
+                        .flatMap(each -> sightings.tradeOf(each).stream())
+                        .toList();
+        if (!meant.isEmpty()
+                && target.timeNs() - meant.getFirst().timeNs() > RECENT_NS
+                && meant.stream()
+                        .anyMatch(other -> other.id()
+                                .tradeDate()
+                                .isBefore(meant.getFirst().id().tradeDate()))) {
             String cause = "it has no " + Field.TRADE_DATE + ", and fits trades of several earlier dates";
             return new Step(List.of(), List.of(doubt(target, own.execId(), cause)), cause);
         }
@@ -76,11 +85,25 @@ final class Targets {
                 .filter(other -> !other.equals(trade))
                 .map(other -> new ExecutionAlias(other, trade.execId()))
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (!givenExecId.isEmpty() && !found.contains(trade.withExecId(givenExecId))) {
-            aliases.add(new ExecutionAlias(trade.withExecId(givenExecId), own.execId()));
+        long madeNs = target.madeNs(tradeNs);
+        ExecutionId id = trade.withExecId(own.execId());
+        if (target.isNamedByContent()
+                && sightings.among(List.of(id)).stream()
+                        .anyMatch(earlier -> earlier.correctedNs() != 0 && earlier.correctedNs() < madeNs)) {
+            id = id.derived("again at " + madeNs + " ");
         }
-        return Step.of(List.of(amend(trade, own.execId(), amended.figures(), target.madeNs(tradeNs))))
+        if (!givenExecId.isEmpty() && !found.contains(trade.withExecId(givenExecId))) {
+            aliases.add(new ExecutionAlias(trade.withExecId(givenExecId), id.execId()));
+        }
+        return Step.of(List.of(amend(trade, id.execId(), amended.figures(), madeNs)))
                 .and(aliases);
+    }
+
+    /** Empty if the trade has not come. */
+    Optional<Execution> tradeOf(Notice.Target target) {
+        return find(target, target.refs(), List.of(target.id().side())).stream()
+                .findFirst()
+                .flatMap(sightings::tradeOf);
     }
 
     /** The doubt of an earlier amendment that names this trade, and another account or none. */
@@ -190,7 +213,8 @@ final class Targets {
                 .flatMap(ref -> dates.stream().flatMap(day -> sides.stream().map(side -> id(target, day, ref, side))))
                 .toList();
         return sightings.among(candidates).stream()
-                .filter(seen -> target.isDated() || seen.timeNs() < target.timeNs() + SAME_TIME_NS)
+                .filter(seen -> target.isDated()
+                        || sightings.tradeOf(seen).map(Execution::timeNs).orElse(0L) < target.timeNs() + SAME_TIME_NS)
                 .toList();
     }
 

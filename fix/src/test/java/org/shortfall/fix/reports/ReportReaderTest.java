@@ -389,6 +389,7 @@ class ReportReaderTest {
                         true,
                         TIME_NS,
                         false,
+                        false,
                         TIME_NS,
                         0),
                 null);

@@ -24,6 +24,7 @@ final class KeptCodec {
     private static final int ORPHAN = 4;
     private static final int UPGRADE = 5;
     private static final int NOTE = 6;
+    private static final int LINK_TO_OTHER_DATE = 7;
 
     private final NameTables names;
     private final ByteWriter out = new ByteWriter();
@@ -46,12 +47,19 @@ final class KeptCodec {
         return out.toArray();
     }
 
-    byte[] encode(Kept kept) {
+    byte[] encode(ReportId id, Kept kept) {
         out.clear();
         switch (kept) {
             case Kept.Root root -> write(root);
             case Kept.Link link -> {
-                out.u8(LINK).i32(link.content()).i32(link.result());
+                if (link.root() instanceof ExecutionId root
+                        && id instanceof ExecutionId own
+                        && !root.tradeDate().equals(own.tradeDate())) {
+                    out.u8(LINK_TO_OTHER_DATE).varint(root.tradeDate().toEpochDay());
+                } else {
+                    out.u8(LINK);
+                }
+                out.i32(link.content()).i32(link.result());
                 writeRootId(link.root());
                 write(out, link.rank());
             }
@@ -69,12 +77,17 @@ final class KeptCodec {
             case UNCHANGED -> Kept.Root.of(readTrade(id, in));
             case CORRECTED -> new Kept.Root(readTrade(id, in), readTrade(id, in), readRank(in));
             case BUSTED -> new Kept.Root(readTrade(id, in), null, Rank.ORIGINAL);
-            case LINK -> new Kept.Link(in.i32(), in.i32(), readRootId(id, in), readRank(in));
+            case LINK -> readLink(id, in);
+            case LINK_TO_OTHER_DATE -> readLink(((ExecutionId) id).onDay(in.varint()), in);
             case ORPHAN -> new Kept.Orphan(in.i32());
             case NOTE -> new Kept.Note(in.bytes());
             case UPGRADE -> new Kept.Upgrade(in.i64());
             default -> throw new IllegalStateException(id + " is kept in the unknown form " + kind);
         };
+    }
+
+    private Kept.Link readLink(ReportId onRootsDate, ByteReader in) {
+        return new Kept.Link(in.i32(), in.i32(), readRootId(onRootsDate, in), readRank(in));
     }
 
     private void write(Kept.Root root) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
@@ -50,6 +52,8 @@ public final class KeptReports implements Section {
     /** No earlier date is ever opened, since its identities may have been dropped. */
     private long floor;
 
+    private long unchargedUntilNs;
+
     /** Nearly every report is of the same date as the one before. */
     private long lastKey;
 
@@ -84,14 +88,34 @@ public final class KeptReports implements Section {
                     && names.accounts().id(id.account()) != Names.UNKNOWN;
             Kept kept = isNamed ? get(id) : null;
             if (kept != null) {
-                found.add(new Sighting(
-                        id,
-                        kept instanceof Kept.Root root
-                                ? root.original().timeNs()
-                                : kept instanceof Kept.Upgrade(long timeNs) ? timeNs : 0));
+                found.add(sighting(id, kept));
             }
         }
         return found;
+    }
+
+    private Sighting sighting(ExecutionId id, Kept kept) {
+        Execution trade = (kept instanceof Kept.Link link ? get(link.root()) : kept) instanceof Kept.Root root
+                ? (Execution) Objects.requireNonNullElse(root.booked(), root.original())
+                : null;
+        return switch (kept) {
+            case Kept.Root root -> new Sighting(id, root.original().timeNs(), trade, 0);
+            case Kept.Link link
+            when !link.isAlias() ->
+                new Sighting(id, 0, trade, Math.max(0, link.rank().order()));
+            case Kept.Upgrade(long timeNs) -> new Sighting(id, timeNs, null, 0);
+            default -> new Sighting(id, 0, trade, 0);
+        };
+    }
+
+    /** A trade that was made by this time may have been booked by a version that took no charges. */
+    public long unchargedUntilNs() {
+        return unchargedUntilNs;
+    }
+
+    /** It allows for a venue's clock that is ahead. */
+    public void startCharging(long nowNs) {
+        unchargedUntilNs = days.length == 0 ? 0 : nowNs + TimeUnit.MINUTES.toNanos(1);
     }
 
     /** Those kept under these ExecIDs, whatever their account and side. With no date, on any that is kept. */
@@ -140,7 +164,7 @@ public final class KeptReports implements Section {
         }
         byte[] key = codec.key(id);
         ReportLog log = open(logKey(id));
-        log.records.put(key, codec.encode(kept));
+        log.records.put(key, codec.encode(id, kept));
         if (id instanceof ExecutionId) {
             log.noteAccount(key);
         }
@@ -266,12 +290,16 @@ public final class KeptReports implements Section {
             @Override
             public Items freeze() {
                 long frozen = floor;
-                return new Items(frozen == 0 ? 0 : 1, (out, _) -> out.varint(frozen));
+                long untilNs = unchargedUntilNs;
+                return new Items(
+                        frozen == 0 && untilNs == 0 ? 0 : 1,
+                        (out, _) -> out.varint(frozen).varint(untilNs));
             }
 
             @Override
             public void restore(ByteReader item) {
                 floor = item.varint();
+                unchargedUntilNs = item.varint();
             }
         };
     }

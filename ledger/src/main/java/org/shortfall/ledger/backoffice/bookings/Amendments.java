@@ -41,7 +41,12 @@ final class Amendments {
 
     private record Missing() implements Target {}
 
-    private record Unfit(String reason) implements Target {}
+    /** @param isSound it may well be true, but its trade can no longer be found */
+    private record Unfit(String reason, boolean isSound) implements Target {
+        Unfit(String reason) {
+            this(reason, false);
+        }
+    }
 
     /** The original of a numbered fill is in the fill index, or nowhere. */
     private record NotAtHand(Amendment.OfFill amendment, boolean isIndexed) implements Target {}
@@ -81,7 +86,9 @@ final class Amendments {
         }
         Target target = find(amendment);
         if (target instanceof Unfit unfit) {
-            return Verdict.refused(unfit.reason);
+            stated.forget(amendment);
+            Verdict refusal = Verdict.refused(unfit.reason);
+            return unfit.isSound ? repeats.refuse(amendment.id(), amendment, refusal) : refusal;
         }
         if (target instanceof NotAtHand(Amendment.OfFill numbered, boolean isIndexed)) {
             return isIndexed
@@ -94,6 +101,7 @@ final class Amendments {
         if (target instanceof Found found) {
             join(amendment, content, found);
             applyThoseWaitingFor(amendment.id());
+            rejudgedAfter(amendment, found).forEach(this::applyThoseWaitingFor);
         } else {
             kept.put(amendment.id(), new Kept.Orphan(content));
             suspense.add(position, amendment, Need.report(amendment.target()));
@@ -116,10 +124,18 @@ final class Amendments {
             if (find(amendment) instanceof Found found) {
                 join(amendment, kept.get(amendment.id()) instanceof Kept.Orphan orphan ? orphan.content() : 0, found);
                 released.addAll(suspense.release(Need.report(amendment.id())));
+                rejudgedAfter(amendment, found).forEach(id -> released.addAll(suspense.release(Need.report(id))));
             } else {
                 suspense.add(waiting.position(), amendment, waiting.need());
             }
         }
+    }
+
+    /** A bust that waits under these names, since its figures were not its trade's, may state a correction's. */
+    private List<ReportId> rejudgedAfter(Amendment joined, Found found) {
+        return stated.areRead() && joined instanceof ExecutionCorrection
+                ? List.of(found.root.original().id(), joined.target())
+                : List.of();
     }
 
     /** Only what the correction says itself is checked, or the outcome would depend on the order of arrival. */
@@ -236,7 +252,7 @@ final class Amendments {
         }
         ReportDetails details = stated.of(amendment);
         if (correction != null && details != null && kept.get(root.original().id()) instanceof Kept.Root now) {
-            bookings.charges.take(now, correction.rank, details.charges());
+            bookings.charges.takeOfCorrection(now, correction.rank, details.charges());
         }
         if (!isClosed(amendment.id())) {
             int result = correction == null ? 0 : bookings.fingerprint(correction.trade);
@@ -296,7 +312,7 @@ final class Amendments {
     }
 
     private static Unfit closed(ReportId id) {
-        return new Unfit("source " + id.source() + " is closed");
+        return new Unfit("source " + id.source() + " is closed", true);
     }
 
     private static Unfit different(ReportId id) {

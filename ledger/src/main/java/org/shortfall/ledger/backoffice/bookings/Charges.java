@@ -3,8 +3,12 @@ package org.shortfall.ledger.backoffice.bookings;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -14,6 +18,7 @@ import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -36,11 +41,81 @@ final class Charges {
     Charges(Sections state, Consumer<CashMovement> book) {
         this.state = state;
         this.book = book;
-        notes = new Notes<>(state.reports, "charges of ", Standing.class);
+        notes = new Notes<>(state.reports, Charge.OF, Standing.class);
     }
 
-    /** Takes what a report of this rank states. Two of one rank, as a fill and its capture, may each state a part. */
+    /** Follows a trade's first sight, so that it is not taken for one that was booked with no charges. */
+    void noteNew(Execution trade) {
+        if (mayBeUncharged(trade.timeNs())) {
+            notes.put(trade.id(), NONE);
+        }
+    }
+
+    private boolean mayBeUncharged(long timeNs) {
+        return state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs();
+    }
+
+    /** The firm has loaded such a trade's charges as cash, as an earlier release booked none. */
+    private boolean isFromBeforeCharges(Kept.Root root) {
+        return mayBeUncharged(root.original().timeNs())
+                && notes.of((ExecutionId) root.original().id()) == null;
+    }
+
+    /** For a correction that is new. The charges that it replaces may be in the account as cash. */
+    void takeOfCorrection(Kept.Root root, Rank rank, List<Charge> stated) {
+        if (isFromBeforeCharges(root) && root.booked() != null) {
+            stated.forEach(charge -> doubt((ExecutionId) root.original().id(), charge, Wording.CHARGED_OTHERWISE));
+        }
+        take(root, rank, stated);
+    }
+
+    /** Takes what a report of this rank states, and compares the total that it implies with all that stands. */
     Verdict take(Kept.Root root, Rank rank, List<Charge> stated) {
+        if (isFromBeforeCharges(root)) {
+            return Verdict.DUPLICATE;
+        }
+        Map<Boolean, List<Charge>> byTotal = stated.stream()
+                .collect(Collectors.groupingBy(charge -> charge.kind().equals(Charge.TOTAL)));
+        Verdict verdict = add(root, rank, byTotal.getOrDefault(false, List.of()));
+        Trade trade = root.booked();
+        for (Charge total : byTotal.getOrDefault(true, List.of())) {
+            if (trade != null
+                    && !standing(trade).rank.isAbove(rank)
+                    && sum(standing(trade).charges)
+                                    .subtract(total.amount())
+                                    .abs()
+                                    .compareTo(Charge.ROUNDING)
+                            > 0) {
+                doubt((ExecutionId) trade.id(), total, Wording.CHARGED_OTHERWISE);
+            }
+        }
+        return verdict;
+    }
+
+    private static BigDecimal sum(List<Charge> charges) {
+        return charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /** A fee's type is optional, so where one report gives none, its fees are compared with the other's as a whole. */
+    private List<Charge> withoutFeesOfOtherName(ExecutionId id, List<Charge> kept, List<Charge> stated) {
+        Predicate<Charge> isFee = charge -> charge.kind().startsWith(Charge.FEE);
+        List<Charge> before = kept.stream().filter(isFee).toList();
+        List<Charge> now = stated.stream().filter(isFee).toList();
+        if (before.isEmpty()
+                || now.isEmpty()
+                || Stream.concat(before.stream(), now.stream())
+                        .noneMatch(fee -> fee.kind().equals(Charge.FEE))) {
+            return stated;
+        }
+        Charge whole = new Charge(Charge.FEE, now.getFirst().currency(), sum(now));
+        if (!agree(new Charge(Charge.FEE, before.getFirst().currency(), sum(before)), whole)) {
+            doubt(id, whole, Wording.CHARGED_OTHERWISE);
+        }
+        return stated.stream().filter(isFee.negate()).toList();
+    }
+
+    /** Two reports of one rank, as a fill and its capture, may each state a part. */
+    private Verdict add(Kept.Root root, Rank rank, List<Charge> stated) {
         Trade trade = root.booked();
         if (trade == null || stated.isEmpty()) {
             return Verdict.DUPLICATE;
@@ -53,7 +128,7 @@ final class Charges {
         boolean replaces = rank.isAbove(before.rank);
         List<Charge> kept = replaces ? List.of() : before.charges;
         List<Charge> added = new ArrayList<>();
-        for (Charge charge : stated) {
+        for (Charge charge : withoutFeesOfOtherName(id, kept, stated)) {
             Optional<Charge> same = kept.stream()
                     .filter(other -> other.kind().equals(charge.kind()))
                     .findFirst();

@@ -98,7 +98,7 @@ public final class ExecutionRows implements FillJudge {
             return isRepeat(row) ? Sight.REPEAT : Sight.UNSURE;
         }
         Postings postings = rows.postings;
-        if (mayHaveOtherName(row)) {
+        if (meetsMoreRules(row)) {
             return Sight.UNSURE;
         }
         long quantity = QuantityCode.of(postings.millionths(row));
@@ -138,13 +138,14 @@ public final class ExecutionRows implements FillJudge {
                         names.accounts().name(rows.accounts[row]));
     }
 
-    private boolean mayHaveOtherName(int row) {
+    private boolean meetsMoreRules(int row) {
         long timeNs = rows.postings.timeNs(row);
         Texts execIds = rows.postings.executions().execIds();
         int start = execIds.start(row);
         boolean choosesAForm = execIds.length(row) >= LEGS.length
                 && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
         return (choosesAForm && otherNames.areKnown())
+                || (state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs())
                 || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)
                         && !otherNames.onOtherDates(idOf(row), timeNs).isEmpty());
     }

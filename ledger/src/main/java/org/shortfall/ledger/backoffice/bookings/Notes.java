@@ -10,7 +10,13 @@ import org.shortfall.protocol.Smile;
 record Notes<T>(KeptReports kept, String prefix, Class<T> type) {
     @Nullable
     T of(ExecutionId report) {
-        return kept.get(report.derived(prefix)) instanceof Kept.Note note ? Smile.decode(note.bytes(), type) : null;
+        return kept.get(report.derived(prefix)) instanceof Kept.Note note && note.bytes().length > 0
+                ? Smile.decode(note.bytes(), type)
+                : null;
+    }
+
+    void forget(ExecutionId report) {
+        kept.put(report.derived(prefix), new Kept.Note(new byte[0]));
     }
 
     void put(ExecutionId report, T fact) {

@@ -44,14 +44,14 @@ record OtherNames(Sections state) {
     }
 
     /** The trades with this ExecID, account, side and time under other dates. */
-    List<Trade> onOtherDates(ExecutionId id, long timeNs) {
-        List<Trade> found = new ArrayList<>();
+    List<Kept.Root> onOtherDates(ExecutionId id, long timeNs) {
+        List<Kept.Root> found = new ArrayList<>();
         for (long day : state.reports.days()) {
             if (areKnown()
                     && isOtherDate(day, id.tradeDate().toEpochDay(), timeNs)
                     && state.reports.get(id.onDay(day)) instanceof Kept.Root root
                     && Math.abs(root.original().timeNs() - timeNs) < SAME_TIME_NS) {
-                found.add(root.original());
+                found.add(root);
             }
         }
         return found;
@@ -61,7 +61,7 @@ record OtherNames(Sections state) {
     List<Trade> behind(ExecutionId id, Kept.Link alias) {
         List<Trade> legs = legsOf(id);
         return legs.isEmpty() && state.reports.get(alias.root()) instanceof Kept.Root root
-                ? List.of(root.original())
+                ? root.booked() == null ? List.of(root.original()) : List.of(root.original(), root.booked())
                 : legs;
     }
 

@@ -76,7 +76,7 @@ public final class Repeats {
         };
         if (!isCovered && state.versions.has(RuleChange.REFUSED_TRADES_FLAGGED)) {
             StoredReason reason = reason(Reason.Cause.REJECTED_REPORT, id, input);
-            Wording why = identities.isClosed(state.names.sources().id(id.source()))
+            Wording why = isClosed(id) || (input instanceof Amendment amendment && isClosed(amendment.target()))
                     ? Wording.OF_CLOSED_SOURCE
                     : refusal.equals(Trades.TOO_OLD)
                             ? Wording.BEFORE_MANY_SPLITS
@@ -84,6 +84,10 @@ public final class Repeats {
             state.doubts.raiseUntilBooked(account, reason.withDetail(why, reason.detail()), id);
         }
         return refusal;
+    }
+
+    private boolean isClosed(ReportId id) {
+        return identities.isClosed(state.names.sources().intern(id.source()));
     }
 
     /** Leaves the amendment to be journaled again with its original. */

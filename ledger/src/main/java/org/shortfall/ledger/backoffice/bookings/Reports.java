@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.Gaps;
+import org.shortfall.ledger.backoffice.flags.Unbooked;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Versions;
@@ -23,6 +24,7 @@ import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
@@ -58,6 +60,7 @@ public final class Reports {
     private final OtherNames otherNames;
     private final StatedFigures stated;
     private final Doubts doubts;
+    private final Unbooked unbooked;
 
     public Reports(Sections state, Bookings bookings) {
         names = state.names;
@@ -70,6 +73,8 @@ public final class Reports {
         versions = state.versions;
         versions.onActivation(RuleChange.CAPTURES_BY_EXEC_ID, () -> kept.markUpgrade(state.postings.presentNs()));
         versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
+        versions.onActivation(RuleChange.FEES_WITH_THEIR_FILL, () -> kept.startCharging(state.postings.presentNs()));
+        unbooked = new Unbooked(state);
         repeats = new Repeats(state);
         doubts = state.doubts;
         otherNames = new OtherNames(state);
@@ -82,13 +87,20 @@ public final class Reports {
         int source = names.sources().intern(id.source());
         intern(execution);
         Kept before = kept.get(id);
-        boolean isRepeat = before == null
-                ? otherNames.onOtherDates(id, execution.timeNs()).stream().anyMatch(it -> saysTheSame(it, execution))
-                : repeats(before, execution);
+        List<Kept.Root> elsewhere = before == null ? otherNames.onOtherDates(id, execution.timeNs()) : List.of();
+        Kept.Root same = elsewhere.stream()
+                .filter(root -> saysTheSame(root.original(), execution)
+                        || (root.booked() != null && saysTheSame(root.booked(), execution)))
+                .findFirst()
+                .orElse(null);
+        boolean isRepeat = before == null ? same != null : repeats(before, execution);
         if (identities.isClosed(source)) {
             return isRepeat ? Verdict.closed(id.source()) : repeats.refuse(id, execution, Verdict.closed(id.source()));
         }
-        if (isRepeat || before != null) {
+        if (same != null) {
+            keepOtherDate(id, same);
+        }
+        if (isRepeat || before != null || !elsewhere.isEmpty()) {
             return isRepeat ? Verdict.DUPLICATE : repeats.conflict(id, execution);
         }
         requireRoom(id, execution);
@@ -102,6 +114,7 @@ public final class Reports {
             return repeats.refuse(id, execution, Suspense.FULL);
         }
         kept.put(id, Kept.Root.of(execution));
+        bookings.charges.noteNew(execution);
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         amendments.applyThoseWaitingFor(id);
         if (id.execId().startsWith(OrderFill.LEGS)) {
@@ -109,6 +122,18 @@ public final class Reports {
         }
         dropSurplusDate();
         return Verdict.SAVED;
+    }
+
+    /** Whatever else is said under this date then finds the trade. */
+    private void keepOtherDate(ExecutionId id, Kept.Root trade) {
+        try {
+            kept.requireRoom(id);
+        } catch (InvalidInputException nothingMoreIsTaken) {
+            return;
+        }
+        kept.put(id, new Kept.Link(0, 0, trade.original().id(), Rank.ORIGINAL));
+        amendments.applyThoseWaitingFor(id);
+        dropSurplusDate();
     }
 
     /** A trade may be stated again under any of its names, or as a correction has left it. */
@@ -149,6 +174,7 @@ public final class Reports {
         kept.requireRoom(id);
         Kept.Link link = linkTo(id);
         if (link != null && kept.get(link.root()) instanceof Kept.Root root) {
+            unbooked.judged(id.derived(Charge.OF), id.account(), Outcome.SAVED);
             return bookings.charges.take(root, link.rank(), details.charges());
         }
         if (details.isOfTrade()) {

@@ -8,12 +8,10 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
-import org.shortfall.model.naming.Description;
-import org.shortfall.model.naming.Symbols;
+import org.shortfall.model.naming.Roots;
 
 /** Reads what a bust or correction states against the trade that it names. */
 final class StatedFigures {
@@ -36,6 +34,13 @@ final class StatedFigures {
     /** Keeps them until their amendment has found its trade. */
     void keep(ReportDetails stated) {
         details.put(stated.id(), stated);
+    }
+
+    /** A refused amendment leaves its identity free for one with other figures. */
+    void forget(Amendment refused) {
+        if (of(refused) != null) {
+            details.forget((ExecutionId) refused.id());
+        }
     }
 
     @Nullable
@@ -97,17 +102,11 @@ final class StatedFigures {
     }
 
     private boolean isRootOf(String name, Trade trade) {
-        String traded = trade.instrument();
         int id = state.names.instruments().id(trade);
-        Instrument terms = state.instruments.isListed(id) ? state.instruments.given(id) : null;
-        if (name.isEmpty() || name.equals(traded) || (terms != null && !Description.CONTRACTS.contains(terms.kind()))) {
-            return false;
-        }
-        String underlying = terms == null ? null : terms.underlying();
-        return Symbols.rootOf(traded).equals(name)
-                || (traded.startsWith(name) && !Character.isLetterOrDigit(traded.charAt(name.length())))
-                || (underlying != null
-                        && (underlying.equals(name)
-                                || Symbols.rootOf(underlying).equals(name)));
+        return Roots.isRootOf(
+                name,
+                state.instruments.isListed(state.names.instruments().id(name)),
+                trade.instrument(),
+                state.instruments.isListed(id) ? state.instruments.given(id) : null);
     }
 }

@@ -1,0 +1,60 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
+class AnyVenueTest {
+    private static final long FIRST = Long.getLong("venue.first", 0);
+    private static final int SEEDS = Integer.getInteger("venue.seeds", 300);
+
+    private final PrintStream log = System.err;
+
+    /** Each seed logs hundreds of lines. */
+    @BeforeEach
+    void silenceTheLog() {
+        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    }
+
+    @AfterEach
+    void restoreTheLog() {
+        System.setErr(log);
+    }
+
+    @Test
+    void aWellBehavedVenueEndsWithExactFiguresAndFlagsNobody() {
+        // Each run checks its own flags, unless the cluster can't know better. That must be rare.
+        assertThat(unflaggedAccounts(false)).isGreaterThanOrEqualTo(4L * SEEDS * 99 / 100);
+    }
+
+    @Test
+    void anUnrulyVenueLeavesEveryAccountExactOrFlagged() {
+        // Flagging everybody would pass too, so a good share must end with no flag.
+        assertThat(unflaggedAccounts(true)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
+    }
+
+    private static long unflaggedAccounts(boolean isUnruly) {
+        Map<Long, String> failures = new TreeMap<>();
+        AtomicLong unflagged = new AtomicLong();
+        LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
+            try (VenueRun run = new VenueRun(seed, isUnruly)) {
+                unflagged.addAndGet(run.play());
+            } catch (AssertionError | RuntimeException e) {
+                failures.put(seed, e.toString().replaceAll("\\s+", " "));
+            }
+        });
+        failures.forEach((seed, failure) ->
+                System.out.printf("%s seed %d: %s%n", isUnruly ? "unruly" : "well-behaved", seed, failure));
+        assertThat(failures.keySet()).as("the seeds that failed").isEmpty();
+        return unflagged.get();
+    }
+}

@@ -1,0 +1,183 @@
+package org.shortfall.fix;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.ledger.Applied;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.LedgerListener;
+import org.shortfall.ledger.Valuations;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Input;
+import org.shortfall.model.Margin;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Timed;
+import org.shortfall.protocol.service.Catalogue;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.SessionCopyList;
+import org.shortfall.protocol.service.SightingList;
+import org.shortfall.protocol.service.TermsNews;
+import org.shortfall.storage.identities.IdentityStore;
+
+/** A real ledger in the place of a shard's three replicas. */
+final class LedgerShard implements LedgerListener, AutoCloseable {
+    static final String CASH = "cash";
+
+    private final Timeline time;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final IdentityStore store = IdentityStore.temporary();
+    private final Ledger ledger;
+    private final List<Runnable> awaitingReturn = new ArrayList<>();
+    private boolean isDown;
+    private long epochNeededNs = Long.MAX_VALUE;
+    private long requests;
+
+    LedgerShard(int number, Timeline time) {
+        this.time = time;
+        ledger = new Ledger(number, tasks::add, List.of(tasks::add), this, store);
+        apply(new Activation(Version.CURRENT));
+        cutEpoch();
+        time.every(20, () -> {
+            if (!isDown && epochNeededNs <= time.nowNs()) {
+                cutEpoch();
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public void epochNeededAt(long timeNs) {
+        epochNeededNs = timeNs;
+    }
+
+    private void cutEpoch() {
+        apply(Epoch.of(time.nowNs(), Marks.NONE));
+    }
+
+    boolean isDown() {
+        return isDown;
+    }
+
+    void goDown() {
+        isDown = true;
+    }
+
+    void comeBack() {
+        isDown = false;
+        awaitingReturn.forEach(task -> time.after(0, task));
+        awaitingReturn.clear();
+    }
+
+    void whenUp(Runnable task) {
+        if (isDown) {
+            awaitingReturn.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    /** In the form that the client gives it: a fill goes in columns. */
+    Applied save(Input input) {
+        return save(
+                switch (input) {
+                    case Execution fill -> columnsOf(fill, "");
+                    case OrderFill(Execution fill, String order) -> columnsOf(fill, order);
+                    default -> new Records(++requests, List.of(input));
+                });
+    }
+
+    Applied save(Body body) {
+        return apply(new Timed(time.nowNs(), body));
+    }
+
+    private Applied apply(Body body) {
+        return await(done -> ledger.apply(ByteBuffer.wrap(body.encode()), false, done));
+    }
+
+    private static Postings columnsOf(Execution fill, String order) {
+        ExecutionId id = fill.id();
+        Postings row = new Postings(Postings.Type.EXECUTIONS, 1);
+        row.addExecution(
+                row.addLiteral(id.source()),
+                id.tradeDate().toEpochDay(),
+                row.addLiteral(id.account()),
+                id.side(),
+                row.addLiteral(fill.book()),
+                row.addLiteral(fill.instrument()),
+                id.side().signed(fill.exactSize().millionths()),
+                fill.price(),
+                fill.timeNs());
+        row.executions().execIds().add(id.execId());
+        row.executions().orders().add(order);
+        return row;
+    }
+
+    Object answer(Query<?> query) {
+        return switch (query) {
+            case Query.Reported asked -> new SightingList(await(done -> ledger.sightings(asked.ids(), done)));
+            case Query.ReportedForAnyone asked ->
+                new SightingList(
+                        await(done -> ledger.sightings(asked.source(), asked.tradeDate(), asked.execIds(), done)));
+            case Query.SessionCopies(String session) ->
+                new SessionCopyList(await(done -> ledger.sessionCopies(session, done)));
+            case Query.TermsSince(long copiedAt) -> this.<TermsNews>await(done -> ledger.termsNews(copiedAt, done));
+            case Query.Instruments _ -> new Catalogue(ModelTrades.INSTRUMENTS, Map.of(), List.of());
+            default -> throw new AssertionError("a drop copy asked " + query);
+        };
+    }
+
+    Margin margin(String account) {
+        return this.<Valuations>await(done -> ledger.read(List.of(account), 0, done))
+                .getFirst()
+                .margin();
+    }
+
+    /** Its cash and each holding, where that is not zero. */
+    Map<String, Long> figures(String account) {
+        AccountCopy copy = await(done -> ledger.copy(account, done));
+        Map<String, Long> figures = new TreeMap<>();
+        copy.holdings()
+                .lots()
+                .forEach(lot -> figures.merge(
+                        ledger.names().instruments().name(lot.instrument()),
+                        lot.quantity().longValueExact(),
+                        Long::sum));
+        figures.put(
+                CASH,
+                copy.holdings().cash().values().stream()
+                        .mapToLong(BigDecimal::longValueExact)
+                        .sum());
+        figures.values().removeIf(figure -> figure == 0);
+        return figures;
+    }
+
+    /** The booker goes on in a thread of its own, while the simulation's waits for it. */
+    private synchronized <T> T await(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+        return results.getFirst();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}
