@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
@@ -10,7 +11,6 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
-import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Moment;
 import org.shortfall.model.Reason;
@@ -72,7 +72,10 @@ final class GetCommand extends Subcommand {
 
     private CompletableFuture<Seen<Answer>> read(ShortfallClient cluster, Consistency consistency) {
         return cluster.read(account, consistency)
-                .thenApply(seen -> seen.map(found -> found.orElseThrow(this::unknown)));
+                // A read that finds nothing can't say whether the shard may have lost the account, and a query does.
+                .thenCompose(seen -> seen.value().isPresent()
+                        ? CompletableFuture.completedFuture(seen.map(Optional::get))
+                        : readWithDetail(cluster, consistency));
     }
 
     private void printWithCharges(Seen<Answer> shown) {
@@ -119,9 +122,5 @@ final class GetCommand extends Subcommand {
                             : "its excess would be " + TextTable.text(ifTrusted.excess()))
                     + ".");
         }
-    }
-
-    private InvalidInputException unknown() {
-        return new InvalidInputException("there is no account '" + account + "'");
     }
 }

@@ -75,6 +75,8 @@ class DisasterIT {
             Files.move(backup, cluster.data("c1"));
             recoverFromC(cluster);
             assertThat(equity(cluster, "b")).isBetween(before, after + 1);
+            assertThat(cluster.run("get", "LOST").err()).contains("being recovered");
+            assertThat(cluster.run("get", "LOST", "--json").err()).contains("being recovered");
             for (int number = 1; number <= all; number++) {
                 fill(cluster, number);
             }

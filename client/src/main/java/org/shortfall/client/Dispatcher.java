@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.ToIntFunction;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.SettledRange;
@@ -149,7 +150,7 @@ final class Dispatcher {
             });
             batcherOf(input).submit(input, sending, true, withAnswers, watched, index);
         } else if (input instanceof Input.ForAccount || FirmOrder.isOrdered(input)) {
-            batcherOf(input).submit(input, sending, false, withAnswers, handler, index);
+            batcherOf(input).submit(input, sending, input instanceof GapDismissal, withAnswers, handler, index);
         } else {
             Handler<Ack> every = new EveryShard<>(batchers.size(), Ack::and, handler);
             batchers.forEach(batcher -> batcher.submit(input, sending, false, withAnswers, every, index));

@@ -14,7 +14,9 @@ import org.shortfall.model.ApiToken;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Carried;
 
 class ApiTokensTest {
     private static final IssueToken DESK = new IssueToken("desk", "ab".repeat(32), Set.of(Role.FILLS, Role.READ));
@@ -32,6 +34,18 @@ class ApiTokensTest {
                 .containsExactly(REFUSED);
         assertThat(rig.ledger.rolesOf(DESK.hash())).isEmpty();
         assertThat(rig.ledger.rolesOf(FEED.hash())).isEmpty();
+    }
+
+    @Test
+    void aNameThatTheDecidingShardHasLostAndIssuedAgainHasOnlyItsNewSecret() {
+        IssueToken again = new IssueToken("desk", FEED.hash(), Set.of(Role.READ));
+        rig.apply(new Carried(2, 1, 0, Version.CURRENT, List.of(DESK)));
+        assertThat(rig.apply(again).outcomes()).containsExactly(REFUSED);
+        rig.apply(new Carried(2, 2, 0, Version.CURRENT, List.of(again)));
+        for (Rig each : List.of(rig, Rig.restored(rig.snapshot().chunks, 3, 2))) {
+            assertThat(each.ledger.rolesOf(DESK.hash())).isEmpty();
+            assertThat(each.ledger.rolesOf(again.hash())).containsExactly(Role.READ);
+        }
     }
 
     @Test

@@ -30,6 +30,8 @@ public enum RuleChange {
             V5, "A numbered fill or cash movement that states another time than its original is a conflict."),
 
     // Copies and limits.
+    DISMISSALS_END_NO_LATER_GAP(V5, "A dismissal does not end a gap or a recovery that opened after it was given."),
+    CARRIED_TOKENS_REPLACE(V5, "A token that the deciding shard issues ends one of that name which it had lost."),
     RECOVERIES_ARE_JOURNALED(
             V5, "A recovery that may have lost inputs is journaled, ends all tokens and marks every answer."),
 

@@ -122,6 +122,9 @@ final class LaneDialer {
         if (closed || !reply.equals(hello.reply(reply.session()))) {
             throw new ProtocolException(closed ? "this node is stopping" : "the answer does not match the greeting");
         }
+        if (!tls.vouchesFor(channel, peer)) {
+            throw new ProtocolException("its certificate has been replaced");
+        }
         dialing[hello.lane()] = false;
         problemsLogged.clear();
         Frames.trust(channel);

@@ -159,6 +159,26 @@ class PeerMeshTest {
     }
 
     @Test
+    void aNodeThatIsDialledCannotGoBackToItsReplacedCertificate() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        ClusterFolder old = OldCertificates.renew(folder, temp.resolve("old"));
+        Member a = new Member(folder, "a1", true);
+        for (ClusterFolder admitted : List.of(old, folder)) {
+            Member c = new Member(admitted, "c1", true);
+            c.writable.take();
+            c.send(0, new byte[1]);
+            a.messages.take();
+            c.mesh.close();
+            c.loop.close();
+        }
+        Member replaced = new Member(old, "c1", true);
+        replaced.writable.take();
+        replaced.send(0, new byte[1]);
+        replaced.lost.take();
+        assertThat(a.messages.isEmpty()).isTrue();
+    }
+
+    @Test
     void namesAPortInUse() {
         ClusterFolder folder = create("cluster", false);
         new Member(folder, "a1", true);

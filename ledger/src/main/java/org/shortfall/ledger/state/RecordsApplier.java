@@ -244,6 +244,9 @@ public final class RecordsApplier {
     }
 
     private Verdict apply(Input input, @Nullable Subject subject, long stamp) {
+        if (input instanceof GapDismissal dismissal && state.versions.has(RuleChange.DISMISSALS_END_NO_LATER_GAP)) {
+            return gaps.dismiss(dismissal, stamp);
+        }
         return subject == null || stamp == Records.UNSTAMPED
                 ? applyOrRefuse(input)
                 : state.stamps.inOrder(subject, stamp, () -> applyOrRefuse(input));
@@ -266,7 +269,10 @@ public final class RecordsApplier {
         }
         try {
             return switch (input) {
-                case IssueToken issue -> state.tokens.issue(issue);
+                case IssueToken issue ->
+                    state.propagation.isTaking() && state.versions.has(RuleChange.CARRIED_TOKENS_REPLACE)
+                            ? state.tokens.takeCarried(issue)
+                            : state.tokens.issue(issue);
                 case RevokeToken revoke -> state.tokens.revoke(revoke);
                 case Account account -> definitions.account(account);
                 case AccountChange change -> definitions.account(change);
@@ -301,8 +307,7 @@ public final class RecordsApplier {
                 case SourceGap gap -> gaps.open(gap);
                 case SessionReport report -> state.leases.take(report);
                 case SessionProgress report -> state.sessions.take(report);
-                case GapDismissal dismissal ->
-                    state.recoveries.dismiss(dismissal.gap()) ? Verdict.SAVED : gaps.dismiss(dismissal);
+                case GapDismissal dismissal -> gaps.dismiss(dismissal, Records.UNSTAMPED);
                 case UnbookedReport report -> unbooked.report(report);
                 case UnbookedAmendment amendment -> unbooked.report(amendment);
                 case ReportDetails details -> reports.details(details);

@@ -122,7 +122,7 @@ public final class Sections {
     public final SessionLeases leases = new SessionLeases(this);
     public final Sessions sessions = new Sessions(this);
     public final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
-    final Stamps stamps = new Stamps(names);
+    public final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
 
     /** What inputs in suspense may have been waiting for. It is empty between bodies. */

@@ -443,7 +443,12 @@ public final class Queries {
                     requireHeap(HeapCosts.ofSending(result));
                     succeed(result);
                 } catch (QueryException e) {
-                    refuse(e.failure());
+                    refuse(
+                            QueryException.isNoSuchAccount(e)
+                                            && ledger.recoveries().isOpen()
+                                    ? Failure.unavailable(
+                                            e.getMessage() + " yet, but its shard is being recovered from a loss")
+                                    : e.failure());
                 } catch (InvalidInputException e) {
                     refuse(Failure.invalid(String.valueOf(e.getMessage())));
                 } catch (RuntimeException | StackOverflowError | InternalError e) {

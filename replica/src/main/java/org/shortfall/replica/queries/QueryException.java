@@ -22,7 +22,7 @@ public final class QueryException extends RuntimeException {
         return new Failure(reason, String.valueOf(getMessage()));
     }
 
-    /** Whether another shard's node has said so, through whatever wraps its words. */
+    /** Whether a node has said so, through whatever wraps its words. */
     public static boolean isNoSuchAccount(Throwable failure) {
         return String.valueOf(failure.getMessage()).contains(NO_SUCH_ACCOUNT);
     }

@@ -69,6 +69,16 @@ public final class IssuedTokens implements Section {
         return put(new Entry(issue.name(), issue, false));
     }
 
+    /** The deciding shard gives a name to a second secret only if a recovery has lost the first, and has thereby ended it. */
+    public Verdict takeCarried(IssueToken issue) {
+        Entry known = byName.get(issue.name());
+        if (known != null && known.issue != null && !byHash.containsKey(issue.hash())) {
+            byHash.remove(known.issue.hash());
+            return put(new Entry(issue.name(), issue, false));
+        }
+        return issue(issue);
+    }
+
     public Verdict revoke(RevokeToken revoke) {
         Entry known = byName.get(revoke.name());
         if (known != null && known.revoked) {

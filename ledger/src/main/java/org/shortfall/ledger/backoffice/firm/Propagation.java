@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -42,7 +43,7 @@ public final class Propagation implements Section {
     private final Map<Integer, Long> takenByOrigin = new ConcurrentSkipListMap<>();
     private volatile long accepted;
     private volatile int undeliveredInputs;
-    private boolean taking;
+    private @Nullable Carried taking;
     private long acceptedNs;
 
     public Propagation() {}
@@ -85,7 +86,12 @@ public final class Propagation implements Section {
 
     /** Whether the present input's outcome was decided at another shard, so that nothing here may turn it down. */
     public boolean isTaking() {
-        return taking;
+        return taking != null;
+    }
+
+    /** When another shard accepted the present input, or else the given time. */
+    public long acceptedNsOr(long ownNs) {
+        return taking == null ? ownNs : taking.acceptedNs();
     }
 
     /** When the other shard accepted the input that is being taken. */
@@ -134,10 +140,10 @@ public final class Propagation implements Section {
     }
 
     public void take(Carried batch, Runnable apply) {
-        taking = true;
+        taking = batch;
         acceptedNs = batch.acceptedNs();
         apply.run();
-        taking = false;
+        taking = null;
         takenByOrigin.put(batch.origin(), batch.number());
     }
 

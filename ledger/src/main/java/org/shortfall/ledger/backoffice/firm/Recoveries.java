@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.firm;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
@@ -30,6 +31,7 @@ public final class Recoveries implements Section {
         if (state.versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
             state.tokens.revokeAll();
             state.exchange.onRecovery();
+            new Gaps(state).noteOpened(GapDismissal.RECOVERY);
             open = true;
             ids.add(restoration.id());
         }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.shortfall.ledger.core.Verdict;
@@ -17,7 +18,7 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.StampRequest;
 
-/** The stamp under which each {@link Subject} was last set, so that a call's late copy can't undo a later call. */
+/** The stamp under which each {@link Subject} was last set, so that a call's late copy can't undo a later call. An open gap has one too. */
 public final class Stamps implements Section {
     private static final Verdict OVERTAKEN = Verdict.refused(StampRequest.OVERTAKEN);
     private static final int PAGE_IDS = 1024;
@@ -26,6 +27,11 @@ public final class Stamps implements Section {
 
     /** By the id of the subject's name. */
     private final Map<Subject.Aspect, long[]> latest = new EnumMap<>(Subject.Aspect.class);
+
+    /** When a gap last opened: the first stamp to be given since, and the time, for a dismissal that has another shard's stamp. */
+    private record Opened(long stamp, long timeNs) {}
+
+    private final Map<String, Opened> gaps = new TreeMap<>();
 
     private long firstUnissued;
 
@@ -57,6 +63,27 @@ public final class Stamps implements Section {
         return verdict;
     }
 
+    /** A gap's name comes again, and a dismissal must end only what its operator can have seen. */
+    public void gapOpened(String gap, long timeNs) {
+        firstUnissued = Math.max(firstUnissued, timeNs);
+        gaps.put(gap, new Opened(firstUnissued, timeNs));
+    }
+
+    public void gapClosed(String gap) {
+        gaps.remove(gap);
+    }
+
+    public boolean hasOpenedSinceStamp(String gap, long stamp) {
+        Opened opened = gaps.get(gap);
+        return opened != null && stamp < opened.stamp;
+    }
+
+    /** An opening that is dated after {@code nowNs} had a wrong clock, which must not make its gap last. */
+    public boolean hasOpenedBetween(String gap, long thenNs, long nowNs) {
+        Opened opened = gaps.get(gap);
+        return opened != null && thenNs < opened.timeNs && opened.timeNs <= nowNs;
+    }
+
     private int idOf(Subject subject) {
         return (subject.aspect() == Subject.Aspect.ACCOUNT ? names.accounts() : names.instruments()).id(subject.name());
     }
@@ -71,13 +98,17 @@ public final class Stamps implements Section {
         return stamps;
     }
 
-    /** The first item is the counter, and each other one a page that is not empty. */
+    /** The first item is the counter with the gaps, and each other one a page that is not empty. */
     @Override
     public Items freeze() {
         List<Consumer<ByteWriter>> items = new ArrayList<>();
         long counter = firstUnissued;
-        if (counter > 0) {
-            items.add(out -> out.bool(false).i64(counter));
+        Map<String, Opened> open = new TreeMap<>(gaps);
+        if (counter > 0 || !open.isEmpty()) {
+            items.add(out -> {
+                out.bool(false).i64(counter);
+                open.forEach((gap, opened) -> out.string(gap).i64(opened.stamp).i64(opened.timeNs));
+            });
         }
         latest.forEach((aspect, stamps) -> {
             for (int from = 0; from < stamps.length; from += PAGE_IDS) {
@@ -96,6 +127,9 @@ public final class Stamps implements Section {
     public void restore(ByteReader item) {
         if (!item.bool()) {
             firstUnissued = item.i64();
+            while (item.remaining() > 0) {
+                gaps.put(item.string(), new Opened(item.i64(), item.i64()));
+            }
             return;
         }
         Subject.Aspect aspect = Subject.Aspect.valueOf(item.string());

@@ -17,6 +17,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SourceGap;
+import org.shortfall.protocol.Records;
 
 /** Doubts the accounts that may trade on a source while some of its reports are missing. */
 public record Gaps(Sections state) {
@@ -44,7 +45,14 @@ public record Gaps(Sections state) {
     }
 
     public void open(String source, String gap, Phrase cause) {
+        noteOpened(gap);
         state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
+    }
+
+    public void noteOpened(String gap) {
+        if (state.versions.has(RuleChange.DISMISSALS_END_NO_LATER_GAP)) {
+            state.stamps.gapOpened(gap, state.propagation.acceptedNsOr(state.progress.entryTimeNs()));
+        }
     }
 
     void openForNewNumbering(String source, String session, long sinceNs) {
@@ -114,12 +122,23 @@ public record Gaps(Sections state) {
         }
     }
 
-    public Verdict dismiss(GapDismissal dismissal) {
-        state.sessions.dismissed(dismissal.gap());
-        return close(dismissal.gap());
+    /** It may have waited at a paused node, or in another shard's outbox. */
+    public Verdict dismiss(GapDismissal dismissal, long stamp) {
+        String gap = dismissal.gap();
+        long nowNs = state.progress.entryTimeNs();
+        if ((stamp != Records.UNSTAMPED && state.stamps.hasOpenedSinceStamp(gap, stamp))
+                || state.stamps.hasOpenedBetween(gap, state.propagation.acceptedNsOr(nowNs), nowNs)) {
+            return Verdict.refused("the gap opened after this dismissal was given");
+        } else if (state.recoveries.dismiss(gap)) {
+            state.stamps.gapClosed(gap);
+            return Verdict.SAVED;
+        }
+        state.sessions.dismissed(gap);
+        return close(gap);
     }
 
     Verdict close(String gap) {
+        state.stamps.gapClosed(gap);
         Phrase input = Phrase.of(Wording.GAP, gap);
         List<AccountDoubts.Open> open = state.doubts.onAccounts.all().stream()
                 .filter(doubt -> doubt.stored().input().equals(input))
