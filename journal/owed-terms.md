@@ -26,4 +26,4 @@ the opposite trades at its own time and places it again. So it ends as if it had
 
 ## What it costs
 
-Three new parts of a snapshot, which are empty under earlier versions. A delivery stays in memory until its option is forgotten. The benchmark has neither deliveries nor doubted options, and was not run again.
+Four new parts of a snapshot, which are empty under earlier versions. A delivery stays in memory until its option is forgotten. The benchmark has neither deliveries nor doubted options, and was not run again.

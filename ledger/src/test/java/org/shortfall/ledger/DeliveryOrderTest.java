@@ -168,6 +168,28 @@ class DeliveryOrderTest {
     }
 
     @Test
+    void soDoesTheBustOfAPurchaseThatCoveredALaterSale() {
+        Desk desk = desk();
+        desk.rig.apply(PURCHASE, exercise("C", 10));
+        Fill cover = fill(3, "C", 10, 22);
+        desk.rig.apply(fill(2, "C", -10, 21), cover);
+        desk.send(bust(cover));
+
+        holds(1_000, "-90000").accept(desk);
+    }
+
+    @Test
+    void itWaitsIfALaterPurchaseLetItPassAndIsBusted() {
+        Desk desk = desk();
+        Fill later = fill(1, "C", 10, 21);
+        desk.rig.apply(later, exercise("C", 10));
+        desk.send(bust(later));
+
+        assertThat(desk.quantity("A", "X")).isZero();
+        assertThat(doubts(desk, "A")).containsExactly(SUSPENSE);
+    }
+
+    @Test
     void itIsARepeatUnderEitherName() {
         Desk desk = desk();
         desk.rig.apply(PURCHASE, exercise("C", 5), new SymbolChange("C", "D"));

@@ -11,13 +11,16 @@ import static org.shortfall.ledger.Rows.terms;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
+import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
@@ -126,6 +129,23 @@ class OptionSettlementTest {
         desk.send(new Expiry("C", 0));
 
         assertThat(doubts(desk, "A")).containsExactly(AWAITED_DELIVERY);
+    }
+
+    /** A row with no time is dated as it is loaded, which may be after the next morning's split. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAssignmentThatIsDatedAfterASplitWhichItsOptionDidNotLiveToIsFlagged(boolean splitComesFirst) {
+        Desk desk = desk("stock", "110", "");
+        List<Input> inputs = List.of(
+                split(1, 2, 1, NOON + DAY, CLOSE + DAY),
+                Delivery.assignment("occ", 1, "A", "", "C", Quantity.of(10), (CLOSE + DAY) * SECOND),
+                Delivery.assignment("occ", 2, "B", "", "C", Quantity.of(10), CLOSE * SECOND));
+
+        (splitComesFirst ? inputs : inputs.reversed()).forEach(desk::send);
+
+        assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
+        assertThat(doubts(desk, "B")).isEmpty();
+        assertThat(desk.quantity("B", "X")).isEqualTo(-2_000);
     }
 
     @ParameterizedTest

@@ -157,6 +157,27 @@ class OwedTermsTest {
         assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void termsThatAreDatedAfterTheirActionFlagWhatWasPaidInBetween(boolean tradesComeFirst) {
+        desk.send(split(1, 3, 2, 10, 100));
+        Runnable trades = () -> {
+            exercise(15);
+            desk.fill("B", "C", -10, "30", 15);
+        };
+        if (tradesComeFirst) {
+            trades.run();
+        }
+        desk.send(adjustment("C", null, "60", "150", 20, 100));
+        restart(desk);
+        if (!tradesComeFirst) {
+            trades.run();
+        }
+
+        assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
+        assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);
+    }
+
     @Test
     void aSpecialDividendOfAnySizeCallsForTerms() {
         desk.send(new Dividend("dividends", 1, "X", price("0.5"), 10 * SECOND, true));

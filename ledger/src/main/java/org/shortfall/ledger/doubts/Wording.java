@@ -87,6 +87,10 @@ public enum Wording {
     DELIVERED_ON_OLD_TERMS("it was exercised or assigned on its old terms: reconcile the account, and dismiss this"),
     DELIVERED_ON_LOST_CONTRACTS(
             "it may no longer have held what was exercised or assigned: reconcile the account, and dismiss this"),
+    TRADED_BEFORE_ITS_TERMS(
+            "it was traded or delivered between its action and its adjustment's time: reconcile the account, and dismiss this"),
+    DELIVERED_AFTER_ITS_DAY(
+            "its exercise or assignment is dated after a split that it did not live to: reconcile the account, and dismiss this"),
     TRADE_AT("a trade in %s at %s"),
     SETTLED_UNADJUSTED("it was settled first, so reconcile the account, and then confirm the option"),
     TRADED_BEFORE_MERGER("the trade missed a split or dividend of %s: reconcile the account, and dismiss this"),

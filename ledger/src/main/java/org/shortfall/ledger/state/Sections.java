@@ -36,6 +36,7 @@ import org.shortfall.ledger.backoffice.splits.Adjustments;
 import org.shortfall.ledger.backoffice.splits.Arrivals;
 import org.shortfall.ledger.backoffice.splits.Disputes;
 import org.shortfall.ledger.backoffice.splits.EstimatedFractions;
+import org.shortfall.ledger.backoffice.splits.GapsInTerms;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.backoffice.splits.SplitAgreement;
 import org.shortfall.ledger.backoffice.splits.SplitCalendar;
@@ -94,6 +95,7 @@ public final class Sections {
     public final EstimatedFractions fractions;
     public final UnadjustedOptions unadjusted;
     public final OwedTerms owedTerms;
+    public final GapsInTerms gapsInTerms = new GapsInTerms(this);
     public final ReplacedRates replacedRates = new ReplacedRates(this);
     public final BookedDeliveries delivered = new BookedDeliveries(this);
     public final Dividends dividends;
@@ -192,6 +194,7 @@ public final class Sections {
         sections.put(Part.FORMER_NAMES, names.instruments().formerOwners);
         sections.put(Part.UNADJUSTED_OPTIONS, unadjusted);
         sections.put(Part.OWED_TERMS, owedTerms);
+        sections.put(Part.GAPS_IN_TERMS, gapsInTerms);
         sections.put(Part.REPLACED_RATES, replacedRates.rows);
         sections.put(Part.BOOKED_DELIVERIES, delivered);
         sections.put(Part.REDEFINED_TERMS, prices.redefinedHoldings);

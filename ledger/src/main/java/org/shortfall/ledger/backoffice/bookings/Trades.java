@@ -113,6 +113,7 @@ public final class Trades {
         newAccounts.stopWaiting(account);
         undated.traded(account, timeNs);
         state.owedTerms.traded(account, instrument, timeNs);
+        state.gapsInTerms.traded(account, instrument, price, timeNs);
         state.doubts.traded(account, instrument);
         if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
             effects.trade(account, book, instrument, millionths, price);

@@ -28,6 +28,7 @@ record Forgetting(Sections state, Effects effects) {
             state.adjustments.forget(id);
             state.repricing.forget(id);
             state.owedTerms.end(id);
+            state.gapsInTerms.forget(id);
             state.prices.redefinedHoldings.forget(id);
             state.prices.suspectMarks.table.set(id, null);
             state.doubts.onInstruments.of(id).stream()

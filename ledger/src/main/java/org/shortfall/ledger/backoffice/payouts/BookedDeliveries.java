@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -93,6 +94,7 @@ public final class BookedDeliveries implements Section {
     void add(Booked booked) {
         if (state.versions.has(RuleChange.DELIVERIES_JUDGED_AGAIN)) {
             put(booked);
+            doubtIfOutlivedBySplit(booked);
         }
     }
 
@@ -129,6 +131,11 @@ public final class BookedDeliveries implements Section {
         if (!state.versions.has(RuleChange.DELIVERIES_JUDGED_AGAIN)) {
             return trades;
         }
+        instruments.stream()
+                .boxed()
+                .flatMap(stock -> state.instruments.optionsOn(stock).stream())
+                .filter(option -> state.unadjusted.expiredBefore(option, effectiveNs))
+                .forEach(option -> since(option, effectiveNs).forEach(this::doubtIfOutlivedBySplit));
         Map<Leg, Long> unexplained = new HashMap<>();
         // A split has converted any trade that is no longer kept as if it were from before.
         boolean isSplit = instruments.stream().anyMatch(id -> !state.instruments.isOption(id));
@@ -169,11 +176,14 @@ public final class BookedDeliveries implements Section {
                 && state.names.instruments().survives(booked.trade.instrument);
     }
 
-    /** Those from an action until its adjustment's time keep the terms from before the action. */
-    public void doubtBetween(int option, long actionNs, long effectiveNs) {
-        since(option, actionNs).stream()
-                .filter(booked -> booked.timeNs() < effectiveNs)
-                .forEach(this::doubtTerms);
+    /** A row with no time is dated as it comes. If its option had expired before a split, it would deliver new shares for old. */
+    private void doubtIfOutlivedBySplit(Booked booked) {
+        int stock = state.instruments.get(booked.option).terms().underlying();
+        if (state.adjustments.of(stock).conversions().stream()
+                .anyMatch(split -> split.effectiveNs() <= booked.timeNs()
+                        && state.unadjusted.expiredBefore(booked.option, split.effectiveNs()))) {
+            doubt(booked, Reason.Cause.LATE_SPLIT, Wording.DELIVERED_AFTER_ITS_DAY);
+        }
     }
 
     private void doubtTerms(Booked booked) {
@@ -205,14 +215,12 @@ public final class BookedDeliveries implements Section {
         return taken;
     }
 
-    /** A later trade may honestly turn the position round. But a later purchase may have let it pass, so any bust counts. */
+    /** A later trade may honestly turn the position round. But a later purchase may have let it pass, so a bust of that counts. */
     private void review(Booked booked, List<Change> changes) {
         boolean canBeTakenBack = canBeTakenBack(booked);
-        long net = changes.stream()
-                .filter(change -> change.timeNs <= booked.timeNs() || (change.isAmendment && canBeTakenBack))
-                .mapToLong(Change::millionths)
-                .sum();
-        if (Long.signum(net) != -booked.delivery.contracts().signum()) {
+        boolean isUndercut = goesAgainst(booked, changes, change -> change.timeNs <= booked.timeNs())
+                || (canBeTakenBack && goesAgainst(booked, changes, Change::isAmendment) && !hasTurnedSince(booked));
+        if (!isUndercut) {
             return;
         }
         if (canBeTakenBack) {
@@ -220,6 +228,28 @@ public final class BookedDeliveries implements Section {
         } else {
             doubt(booked, Reason.Cause.BUST_AFTER_STATEMENT, Wording.DELIVERED_ON_LOST_CONTRACTS);
         }
+    }
+
+    private static boolean goesAgainst(Booked booked, List<Change> changes, Predicate<Change> counts) {
+        return isAgainst(
+                booked,
+                changes.stream().filter(counts).mapToLong(Change::millionths).sum());
+    }
+
+    private static boolean isAgainst(Booked booked, long millionths) {
+        return Long.signum(millionths) == -booked.delivery.contracts().signum();
+    }
+
+    /** Whether later fills have taken from the holding, so that what is held now says nothing of what was held then. */
+    private boolean hasTurnedSince(Booked booked) {
+        BitSet only = new BitSet();
+        only.set(booked.option);
+        return isAgainst(
+                booked,
+                state.recentFills.since(booked.timeNs() + 1, only).stream()
+                        .filter(trade -> trade.account() == booked.account && trade.price() != 0)
+                        .mapToLong(RecentFills.Trade::millionths)
+                        .sum());
     }
 
     public void merged(int from, int into) {

@@ -117,7 +117,7 @@ public final class OwedTerms implements Section {
         if (owed != null) {
             Long actionNs = actionsNs(option).floor(effectiveNs);
             if (actionNs != null) {
-                state.delivered.doubtBetween(option, actionsNs(option).first(), effectiveNs);
+                state.gapsInTerms.add(option, actionsNs(option).first(), effectiveNs);
                 owed.byActionNs.remove(actionNs);
             }
             owed.byActionNs.remove(UNDATED);
