@@ -255,7 +255,7 @@ final class Link {
     private void prove(long nowNs) {
         // A connection that has died has not ignored the check, which the next one must make again.
         if (pulse.answersProbes()
-                && numbering.wanted().isPresent()
+                && numbering.lacksProof()
                 && pulse.silentFor(nowNs).compareTo(Resends.PATIENCE.dividedBy(2)) > 0) {
             return;
         }

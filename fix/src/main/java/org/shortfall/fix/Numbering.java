@@ -130,6 +130,11 @@ final class Numbering {
         decideOnSame();
     }
 
+    /** Whether the check of the numbering has had no answer that shows it to be the same. */
+    boolean lacksProof() {
+        return !unconfirmed.isEmpty() && !recovery.landmarkFound;
+    }
+
     private void decideOnSame() {
         if (isUndecided) {
             isUndecided = false;
