@@ -126,7 +126,7 @@ public final class Vetting {
                         return;
                     }
                     Map<Integer, String> byRow = new HashMap<>();
-                    Stream.concat(Stream.of(own), others.stream().map(CompletableFuture::join))
+                    Stream.concat(Stream.of(own), others.stream().map(CompletableFuture::resultNow))
                             .forEach(shard ->
                                     shard.reasons().forEach((asked, why) -> byRow.putIfAbsent(rows.get(asked), why)));
                     finding.complete(new Finding(byRow, null));
