@@ -4,6 +4,7 @@
 - **How it showed:** One site's copy corrected 100 to 90, and another's lost that tick. When the second site's node restarted, its image brought 100 back for good, fresh.
 - **Cause:** A current image with another price for the journal's time was taken for a correction. It looks just the same as the image of a copy that has lost one.
 - **Fix:** The site asks the others first, and withholds the feed's watermark meanwhile. A site objects if it has seen the feed take that price back, or if its copy is live and came too late to have seen it.
+  The same question mends a copy that had lost one correction and got the next: that one was dated too early, and lost to the journal's.
 - **Test:** `CorrectionsTest`, which also holds that a correction which only an image brings still stands.
 - **Options that were reasoned about and dropped:**
   - Never let an image correct the journal while another copy is live. That loses a correction which the other copy has lost.

@@ -10,8 +10,8 @@ import org.shortfall.prices.PeerMessage.Outdated;
 import org.shortfall.protocol.Marks;
 
 /**
- * A site's first word of a tick may have another price than the journal's for the same time. That is a correction which the
- * site has missed, or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
+ * A site that has missed ticks may get another price than the journal's for the same time. That is a later correction,
+ * or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
  * journal/bugs/first-image-undoes-correction.md has the reasons.
  */
 final class Disputes {

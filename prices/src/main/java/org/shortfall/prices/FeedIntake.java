@@ -150,7 +150,7 @@ final class FeedIntake {
     /** A publisher that conflates has dated its own corrections, but knows nothing from before its start. */
     private Ticks withCorrectionsDated(FeedMessage message, Ticks ticks, FeedTicks latest, long nowNs) {
         boolean isLatest = message.conflated() || message.image();
-        boolean mayCorrectTheJournal = isLatest && !isBehindTheJournal(message);
+        boolean mayCorrectTheJournal = !isBehindTheJournal(message);
         Map<Integer, Integer> disputedRows = new TreeMap<>();
         long[] timesNs = new long[ticks.size()];
         for (int row = 0; row < timesNs.length; row++) {
@@ -160,15 +160,21 @@ final class FeedIntake {
             if (!catalogue.isDefined(id) || !catalogue.admits(id, price)) {
                 continue;
             }
-            boolean isFirstWord = message.image() ? latest.timeNs(id) < timesNs[row] : !latest.knows(id);
-            if (mayCorrectTheJournal && isFirstWord && Corrections.mayDate(timesNs[row], table.journaledTimeNs(id))) {
-                if (price == table.journaledPrice(id)) {
-                    latest.follow(id, timesNs[row], table);
-                } else if (table.isJournaled(id, price, timesNs[row])) {
-                    disputedRows.put(id, row);
-                }
+            long sourceNs = timesNs[row];
+            boolean isFirstWord = isLatest && (message.image() ? latest.timeNs(id) < sourceNs : !latest.knows(id));
+            boolean meetsTheJournal = mayCorrectTheJournal
+                    && (isFirstWord || latest.isCorrectedBy(id, price, sourceNs))
+                    && Corrections.mayDate(sourceNs, table.journaledTimeNs(id));
+            if (meetsTheJournal && isFirstWord && price == table.journaledPrice(id)) {
+                latest.follow(id, sourceNs, table);
             }
-            timesNs[row] = latest.date(id, price, timesNs[row], isLatest);
+            timesNs[row] = latest.date(id, price, sourceNs, isLatest);
+            if (meetsTheJournal
+                    && price == latest.price(id)
+                    && price != table.journaledPrice(id)
+                    && table.isJournaled(id, price, timesNs[row])) {
+                disputedRows.put(id, row);
+            }
         }
         if (!disputedRows.isEmpty()) {
             Marks.Builder disputed = new Marks.Builder(disputedRows.size());

@@ -58,6 +58,13 @@ final class FeedTicks {
         return timeNs;
     }
 
+    /** Whether this is another price for the time of the latest tick, however either was dated. */
+    boolean isCorrectedBy(int id, long price, long timeNs) {
+        return knows(id)
+                && price != price(id)
+                && Corrections.mayDate(Math.min(timeNs, timeNs(id)), Math.max(timeNs, timeNs(id)));
+    }
+
     /** Goes on from the journal's tick, which is of this source time. */
     void follow(int id, long sourceNs, MarkTable journal) {
         set(id, journal.journaledPrice(id), journal.journaledTimeNs(id));

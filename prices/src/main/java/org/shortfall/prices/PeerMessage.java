@@ -61,7 +61,7 @@ sealed interface PeerMessage {
         }
     }
 
-    /** Ticks that the sender would take for corrections of the journal's, although it has not seen the feed change them. */
+    /** Ticks that the sender would take for corrections of the journal's, although it has not seen the feed replace those. */
     record Disputed(long number, String feed, Marks ticks) implements PeerMessage {}
 
     /** The reply to {@link Disputed}: the instruments whose ticks are older than the sender's own. */

@@ -8,6 +8,7 @@ import static org.shortfall.prices.FakeShard.C;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,16 @@ class CorrectionsTest {
         assertThat(mark()).isEqualTo(80);
     }
 
+    @ParameterizedTest
+    @CsvSource({"80, 80", "95, 95", "85, 70"})
+    void aCopyThatLostSomeCorrectionsBringsOnlyANewOne(long price, long right) {
+        tickAt(100, A, C);
+        tickAt(85, A);
+        tickAt(70, A);
+        tickAt(price, C);
+        assertThat(mark()).isEqualTo(right);
+    }
+
     @Test
     void theSiteDoesNotVouchForItsFeedUntilItKnows() {
         tickAt(100, C);
@@ -102,6 +113,30 @@ class CorrectionsTest {
             assertThat(mark() == 80 || shard.site(A).holdersAgeMs(0) > 250).isTrue();
         }
         assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 30, false", "30, 0, false", "0, 30, true", "30, 0, true", "80, 0, true", "5, 0, true"})
+    void aBusyFeedWithWholeSecondsStaysFreshAndEndsRight(int lagAtA, int lagAtC, boolean isAPeerDark) {
+        tickAt(100, A, C);
+        live.clear();
+        shard.site(B).dark = isAPeerDark;
+        long[] prices = new Random(1).longs(3_000, 80, 120).toArray();
+        long startNs = shard.time.nowNs;
+        for (int ms = 0; ms < prices.length + 400; ms++, shard.time.runMs(1)) {
+            for (int site : new int[] {A, C}) {
+                int at = ms - (site == A ? lagAtA : lagAtC);
+                if (at >= 0 && at % 3 == 2) {
+                    Ticks ticks = at < prices.length
+                            ? tick(prices[at], startNs - timeNs + at / 1_000 * (1_000 * MS))
+                            : Ticks.NONE;
+                    long watermarkNs = startNs + at / 50 * (50 * MS);
+                    shard.site(site).publish(FeedMessage.whole("main", ++sequences[site], false, watermarkNs, ticks));
+                }
+            }
+            assertThat(shard.site(A).ageMs(0)).isLessThan(250);
+        }
+        assertThat(mark()).isEqualTo(prices[prices.length - 1]);
     }
 
     private void restart(int site, Ticks image) {
