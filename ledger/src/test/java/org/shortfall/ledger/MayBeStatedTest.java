@@ -135,6 +135,16 @@ class MayBeStatedTest {
     }
 
     @Test
+    void anUnpaidDividendThatAStatementCoversIsFlaggedByAnEarlierSplit() {
+        desk.send(DIVIDEND);
+        reconcile(30 * HOUR, 0);
+        desk.send(new Split("s", 9, "X", 2, 1, 10 * HOUR, 500 * HOUR));
+        reconcile(40 * HOUR, 0);
+
+        assertThat(causes("A")).contains(Reason.Cause.DIVIDEND_ON_OLD_SHARES);
+    }
+
+    @Test
     void statementsFromBeforeTheUpgradeMayIncludeAnything() {
         desk = newDesk(Version.V2);
         desk.send(FILL);

@@ -111,7 +111,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNCLEAR_ORDER(
                 Flag.INCOMPLETE,
                 true,
-                "an opening or a statement may be from either side of this split or dividend: reconcile a later statement");
+                "an opening or a statement may be from either side of this split or dividend: reconcile a later statement"),
+        DIVIDEND_ON_OLD_SHARES(
+                Flag.INCOMPLETE,
+                true,
+                "this unpaid dividend was booked before an earlier split came: send any difference as cash, and dismiss this");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -159,7 +163,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether it depends on what the account held, and so is kept with its holdings. */
         public boolean isNoted() {
-            return this == DIVIDEND_TWICE || this == UNCLEAR_ORDER;
+            return this == DIVIDEND_TWICE || this == UNCLEAR_ORDER || this == DIVIDEND_ON_OLD_SHARES;
         }
 
         /** Whether a {@link Dismissal} can end an account's doubt of this cause. */

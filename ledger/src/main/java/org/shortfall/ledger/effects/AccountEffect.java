@@ -219,7 +219,7 @@ public sealed interface AccountEffect extends Effect {
                     .end(
                             account,
                             doubt -> includes.test(doubt.timeNs())
-                                    && !(doubt.cause() == Reason.Cause.DIVIDEND_TWICE
+                                    && !(doubt.cause() != Reason.Cause.UNCLEAR_ORDER
                                             && doubt.accrual().mayBeUnpaidAt(cutOffNs)
                                             && target.history()
                                                     .accruals(account)

@@ -248,6 +248,17 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Doubts a dividend in those of these accounts where it is still unpaid. */
+    record DoubtedAccruals(BitSet accounts, NotedDoubt doubt) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            accounts.stream()
+                    .filter(account -> book.hasAccount(account)
+                            && book.history().accruals(account).containsKey(doubt.accrual()))
+                    .forEach(account -> book.noted().raise(account, doubt));
+        }
+    }
+
     record Payment(int account, int currency, BigDecimal amount, long timeNs) {}
 
     /** Doubts a dividend in each account where one of these cash movements, which came first, may be its payment. */

@@ -137,6 +137,16 @@ public record StatedActions(Sections state, Effects effects) {
                 family,
                 effectiveNs,
                 account -> isInTheEvening(effectiveNs, state.cutOffs.of(account).tradesNs()));
+        // A late split pays later dividends again, but not where a statement covers them.
+        for (Dividend later : state.history.isKept() ? state.dividends.paid(stock) : List.<Dividend>of()) {
+            long exTimeNs = later.exTimeNs();
+            if (exTimeNs >= effectiveNs && state.cutOffs.coversAny(exTimeNs)) {
+                effects.toHolders(new BookEffect.DoubtedAccruals(
+                        accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
+                                && state.history.of(account).openedNs() < effectiveNs),
+                        doubt(Reason.Cause.DIVIDEND_ON_OLD_SHARES, stock, exTimeNs)));
+            }
+        }
     }
 
     private void doubtHolders(int instrument, BitSet held, long timeNs, IntPredicate chosen) {
