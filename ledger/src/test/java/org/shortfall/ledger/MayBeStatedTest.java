@@ -64,7 +64,7 @@ class MayBeStatedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, USD, 30, true", "99, USD, 30, false", "100, EUR, 30, false", "100, USD, 10, false"})
+    @CsvSource({"100, USD, 30, true", "85, USD, 30, true", "99, USD, 30, false", "100, EUR, 30, false", "100, USD, 10, false"})
     void cashOfADividendsAmountIsFlaggedWhicheverComesFirst(long amount, String currency, long hour, boolean flagged) {
         List<Input> inputs = List.of(DIVIDEND, cash(1, amount, currency, hour * HOUR));
         for (List<Input> order : List.of(inputs, inputs.reversed())) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
@@ -167,6 +168,9 @@ public sealed interface AccountEffect extends Effect {
      */
     record MayPayDividend(int currency, BigDecimal amount, long timeNs, Map<Integer, String> payers, long position)
             implements AccountEffect {
+        private static final int LEAST_TAX = 5;
+        private static final int MOST_TAX = 35;
+
         @Override
         public void applyTo(Book target, int account) {
             for (Accrual paid : paidBy(target, account, currency, amount, timeNs)) {
@@ -183,6 +187,15 @@ public sealed interface AccountEffect extends Effect {
             }
         }
 
+        /** Tax of a whole percentage may be withheld from a holder, but never from what a short seller owes. */
+        private static boolean mayPay(BigDecimal dividend, BigDecimal cash) {
+            return LotHistory.isToTheCent(dividend, cash)
+                    || (dividend.signum() > 0
+                            && IntStream.rangeClosed(LEAST_TAX, MOST_TAX)
+                                    .mapToObj(percent -> dividend.multiply(BigDecimal.valueOf(100 - percent, 2)))
+                                    .anyMatch(net -> LotHistory.isToTheCent(net, cash)));
+        }
+
         static List<Accrual> paidBy(Book target, int account, int currency, BigDecimal amount, long timeNs) {
             Map<Accrual, BigDecimal> unpaid = new TreeMap<>(target.history().accruals(account));
             unpaid.keySet()
@@ -194,7 +207,7 @@ public sealed interface AccountEffect extends Effect {
                                     != currency);
             boolean paysAll =
                     LotHistory.isToTheCent(unpaid.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add), amount);
-            unpaid.values().removeIf(each -> !paysAll && !LotHistory.isToTheCent(each, amount));
+            unpaid.values().removeIf(each -> !paysAll && !mayPay(each, amount));
             return amount.signum() == 0 ? List.of() : List.copyOf(unpaid.keySet());
         }
     }
