@@ -76,6 +76,16 @@ class MayBeStatedTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soItIsIfTheHoldingComesLast(boolean isOpened) {
+        desk.rig.apply(new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR));
+        desk.restart();
+        desk.send(isOpened ? new OpeningPosition("A", "", "Y", 10) : FILL);
+
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
     @Test
     void thatFlagIsListedAndOutlastsAStatementThatLacksJustTheDividend() {
         desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));

@@ -164,7 +164,7 @@ public sealed interface AccountEffect extends Effect {
     /**
      * Doubts each unpaid dividend that this cash may be the payment of: by itself, or with all the others.
      *
-     * @param payers the name of each instrument that has paid any
+     * @param payers the instruments whose dividends it concerns, with their names
      */
     record MayPayDividend(int currency, BigDecimal amount, long timeNs, Map<Integer, String> payers, long position)
             implements AccountEffect {
@@ -174,7 +174,10 @@ public sealed interface AccountEffect extends Effect {
         @Override
         public void applyTo(Book target, int account) {
             for (Accrual paid : paidBy(target, account, currency, amount, timeNs)) {
-                String name = payers.getOrDefault(paid.instrument(), "");
+                String name = payers.get(paid.instrument());
+                if (name == null) {
+                    continue;
+                }
                 target.noted()
                         .raise(
                                 account,
@@ -190,7 +193,7 @@ public sealed interface AccountEffect extends Effect {
         /** Tax of a whole percentage may be withheld from a holder, but never from what a short seller owes. */
         private static boolean mayPay(BigDecimal dividend, BigDecimal cash) {
             return LotHistory.isToTheCent(dividend, cash)
-                    || (dividend.signum() > 0
+                    || (dividend.signum() > 0 && cash.signum() > 0
                             && IntStream.rangeClosed(LEAST_TAX, MOST_TAX)
                                     .mapToObj(percent -> dividend.multiply(BigDecimal.valueOf(100 - percent, 2)))
                                     .anyMatch(net -> LotHistory.isToTheCent(net, cash)));

@@ -223,6 +223,7 @@ public final class Trades {
                     new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid, accrual));
             state.fractions.carriedThrough(account, instrument);
         }
+        state.statedActions.accrued(account, instrument, timeNs);
         closeIfExpired(account, book, adjustment);
     }
 

@@ -97,7 +97,7 @@ public final class Openings {
                     account,
                     new Judgement.AddIfFirst(
                             late(state.progress.position(), account, book, spelling, instrument, millionths, price)));
-            trades.opened(account, book, instrument, namesNs(account));
+            opened(account, book, instrument);
         } else {
             effects.opening(account, book, instrument, millionths);
         }
@@ -139,9 +139,14 @@ public final class Openings {
                     account,
                     new AccountEffect.PlacedOpening(
                             late(position, account, book, spelling, instrument, millionths, opening.price())));
-            trades.opened(account, book, instrument, namesNs(account));
+            opened(account, book, instrument);
             trades.cashIfCurrency(account, book, instrument);
         }
+    }
+
+    private void opened(int account, int book, int instrument) {
+        trades.opened(account, book, instrument, namesNs(account));
+        state.statedActions.accrued(account, instrument, cutOffNs(account));
     }
 
     /** A price that is far from the mark shows that the row is in other units than its instrument. */

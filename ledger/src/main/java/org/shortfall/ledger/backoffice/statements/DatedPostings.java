@@ -5,6 +5,8 @@ import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.names.Names;
@@ -91,6 +94,10 @@ public final class DatedPostings implements Section {
 
     private final Sections state;
     private final Queue<Posting> latest = new ArrayDeque<>();
+
+    /** The cash in {@code latest}, by account and oldest first. It is not stored, as it follows from that. */
+    private final Map<Integer, Deque<Paid>> paidByAccount = new HashMap<>();
+
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
     private long forgottenUntilNs;
@@ -130,14 +137,33 @@ public final class DatedPostings implements Section {
             follower.accept(posting);
         }
         if (state.versions.has(RuleChange.DATED_POSTINGS)) {
-            latest.add(posting);
+            keep(posting);
         }
         if (latest.size() > KEPT) {
             // Cap the time at the present, or a posting misdated in the future would make every later comparison replay
             // the files.
-            forgottenUntilNs =
-                    Math.max(forgottenUntilNs, Math.min(latest.remove().timeNs(), presentNs()));
+            Posting oldest = latest.remove();
+            forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
+            cashOf(oldest).forEach(paid -> paidByAccount.computeIfPresent(paid.account, (_, all) -> {
+                all.removeFirst();
+                return all.isEmpty() ? null : all;
+            }));
         }
+    }
+
+    private void keep(Posting posting) {
+        latest.add(posting);
+        cashOf(posting).forEach(paid -> paidByAccount.computeIfAbsent(paid.account, _ -> new ArrayDeque<>(1)).add(paid));
+    }
+
+    private static Stream<Paid> cashOf(Posting posting) {
+        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid ? Stream.of(paid) : Stream.empty();
+    }
+
+    /** The account's cash movements that are kept, newest first. */
+    Stream<Paid> paidBy(int account) {
+        Deque<Paid> all = paidByAccount.get(account);
+        return all == null ? Stream.empty() : all.reversed().stream();
     }
 
     public void settled(int instrument) {
@@ -175,14 +201,7 @@ public final class DatedPostings implements Section {
 
     /** Those of the latest cash movements that are dated at this time or later. */
     List<Paid> paidSince(long timeNs) {
-        return latest.stream()
-                .<Paid>mapMulti((posting, sink) -> {
-                    if ((posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
-                            && paid.timeNs >= timeNs) {
-                        sink.accept(paid);
-                    }
-                })
-                .toList();
+        return latest.stream().flatMap(DatedPostings::cashOf).filter(paid -> paid.timeNs >= timeNs).toList();
     }
 
     public Map<Integer, Long> settlementTimes() {
@@ -274,9 +293,9 @@ public final class DatedPostings implements Section {
             case LATE_PAYMENT -> {
                 long timeNs = in.i64();
                 var _ = in.u8();
-                latest.add(new PaidLate(readPaid(in), timeNs));
+                keep(new PaidLate(readPaid(in), timeNs));
             }
-            default -> latest.add(readPaid(in));
+            default -> keep(readPaid(in));
         }
     }
 

@@ -35,6 +35,9 @@ public record StatedActions(Sections state, Effects effects) {
     /** A split with no time may have taken effect this long before it was sent. */
     private static final long UNDATED_SPLIT_NS = Duration.ofDays(7).toNanos();
 
+    /** Each late trade is compared with only so many of its account's latest cash movements. */
+    private static final int MOST_PAYMENTS_TRIED = 64;
+
     /** From the close at 16:00 to the end of the day. */
     private static final long EVENING_NS = Duration.ofHours(8).toNanos();
 
@@ -59,6 +62,21 @@ public record StatedActions(Sections state, Effects effects) {
                                     state.dividends.payers(),
                                     state.progress.position())
                             : new AccountEffect.AccrualPaid(cash.amount(), cash.timeNs()));
+        }
+    }
+
+    /** Follows a trade or an opening of this time, which may be owed a dividend whose payment has come already. */
+    public void accrued(int account, int instrument, long timeNs) {
+        if (state.history.isKept() && state.dividends.anyPaidAfter(instrument, timeNs)) {
+            Map<Integer, String> payer = Map.of(instrument, state.names.instruments().name(instrument));
+            state.postings
+                    .paidBy(account)
+                    .limit(MOST_PAYMENTS_TRIED)
+                    .filter(cash -> cash.timeNs() > timeNs)
+                    .forEach(cash -> effects.toAccount(
+                            account,
+                            new AccountEffect.MayPayDividend(
+                                    cash.currency(), cash.amount(), cash.timeNs(), payer, state.progress.position())));
         }
     }
 
