@@ -36,7 +36,11 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
@@ -64,7 +68,13 @@ class MayBeStatedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, USD, 30, true", "85, USD, 30, true", "99, USD, 30, false", "100, EUR, 30, false", "100, USD, 10, false"})
+    @CsvSource({
+        "100, USD, 30, true",
+        "85, USD, 30, true",
+        "99, USD, 30, false",
+        "100, EUR, 30, false",
+        "100, USD, 10, false"
+    })
     void cashOfADividendsAmountIsFlaggedWhicheverComesFirst(long amount, String currency, long hour, boolean flagged) {
         List<Input> inputs = List.of(DIVIDEND, cash(1, amount, currency, hour * HOUR));
         for (List<Input> order : List.of(inputs, inputs.reversed())) {
@@ -152,6 +162,17 @@ class MayBeStatedTest {
         reconcile(40 * HOUR, 0);
 
         assertThat(causes("A")).contains(Reason.Cause.DIVIDEND_ON_OLD_SHARES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-300, true", "0, false"})
+    void aLateMultiplierMayChargeWhatAStatementHasBooked(long cashBreak, boolean flagged) {
+        desk.send(Instrument.option("C", Kind.CALL, 6 * ONE, "Y", 60 * ONE));
+        desk.fill("A", "C", 2, "6", 25 * 3600);
+        reconcile(30 * HOUR, cashBreak);
+        desk.send(new OptionAdjustment("C", null, 48 * ONE, Multiplier.of(125), null, 10 * HOUR, 500 * HOUR));
+
+        assertThat(causes("A").contains(UNCLEAR_ORDER)).isEqualTo(flagged);
     }
 
     @Test

@@ -111,7 +111,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNCLEAR_ORDER(
                 Flag.INCOMPLETE,
                 true,
-                "an opening or a statement may be from either side of this split or dividend: reconcile a later statement"),
+                "an opening or a statement may be from either side of this corporate action: reconcile a later statement"),
         DIVIDEND_ON_OLD_SHARES(
                 Flag.INCOMPLETE,
                 true,

@@ -193,7 +193,8 @@ public sealed interface AccountEffect extends Effect {
         /** Tax of a whole percentage may be withheld from a holder, but never from what a short seller owes. */
         private static boolean mayPay(BigDecimal dividend, BigDecimal cash) {
             return LotHistory.isToTheCent(dividend, cash)
-                    || (dividend.signum() > 0 && cash.signum() > 0
+                    || (dividend.signum() > 0
+                            && cash.signum() > 0
                             && IntStream.rangeClosed(LEAST_TAX, MOST_TAX)
                                     .mapToObj(percent -> dividend.multiply(BigDecimal.valueOf(100 - percent, 2)))
                                     .anyMatch(net -> LotHistory.isToTheCent(net, cash)));

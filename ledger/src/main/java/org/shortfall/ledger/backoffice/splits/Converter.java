@@ -52,6 +52,7 @@ public record Converter(Sections state, Effects effects) {
         });
         effects.toHolders(new BookEffect.SplitLots(payouts, effectiveNs, state.statements.cutOffsOver(effectiveNs)));
         early.forEach(trade -> book(trade, trade.millionths()));
+        early.forEach(state.statedActions::rebooked);
         state.suspense.checkHoldingsAgain();
         return state.delivered.converted(instruments, effectiveNs, early);
     }

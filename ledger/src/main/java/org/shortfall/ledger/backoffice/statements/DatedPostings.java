@@ -144,20 +144,26 @@ public final class DatedPostings implements Section {
             // the files.
             Posting oldest = latest.remove();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            cashOf(oldest).forEach(paid -> paidByAccount.computeIfPresent(paid.account, (_, all) -> {
-                all.removeFirst();
-                return all.isEmpty() ? null : all;
-            }));
+            cashOf(oldest)
+                    .forEach(paid -> paidByAccount.computeIfPresent(paid.account, (_, all) -> {
+                        all.removeFirst();
+                        return all.isEmpty() ? null : all;
+                    }));
         }
     }
 
     private void keep(Posting posting) {
         latest.add(posting);
-        cashOf(posting).forEach(paid -> paidByAccount.computeIfAbsent(paid.account, _ -> new ArrayDeque<>(1)).add(paid));
+        cashOf(posting)
+                .forEach(paid -> paidByAccount
+                        .computeIfAbsent(paid.account, _ -> new ArrayDeque<>(1))
+                        .add(paid));
     }
 
     private static Stream<Paid> cashOf(Posting posting) {
-        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid ? Stream.of(paid) : Stream.empty();
+        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
+                ? Stream.of(paid)
+                : Stream.empty();
     }
 
     /** The account's cash movements that are kept, newest first. */
@@ -201,7 +207,10 @@ public final class DatedPostings implements Section {
 
     /** Those of the latest cash movements that are dated at this time or later. */
     List<Paid> paidSince(long timeNs) {
-        return latest.stream().flatMap(DatedPostings::cashOf).filter(paid -> paid.timeNs >= timeNs).toList();
+        return latest.stream()
+                .flatMap(DatedPostings::cashOf)
+                .filter(paid -> paid.timeNs >= timeNs)
+                .toList();
     }
 
     public Map<Integer, Long> settlementTimes() {

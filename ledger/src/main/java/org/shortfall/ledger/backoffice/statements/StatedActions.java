@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
@@ -68,7 +69,8 @@ public record StatedActions(Sections state, Effects effects) {
     /** Follows a trade or an opening of this time, which may be owed a dividend whose payment has come already. */
     public void accrued(int account, int instrument, long timeNs) {
         if (state.history.isKept() && state.dividends.anyPaidAfter(instrument, timeNs)) {
-            Map<Integer, String> payer = Map.of(instrument, state.names.instruments().name(instrument));
+            Map<Integer, String> payer =
+                    Map.of(instrument, state.names.instruments().name(instrument));
             state.postings
                     .paidBy(account)
                     .limit(MOST_PAYMENTS_TRIED)
@@ -180,6 +182,22 @@ public record StatedActions(Sections state, Effects effects) {
                     accounts,
                     onlyIfOpened,
                     doubt(Reason.Cause.UNCLEAR_ORDER, instrument, timeNs)));
+        }
+    }
+
+    /** Follows a fill that a late action has booked again. A statement's cash break may have been what a new multiplier changes. */
+    public void rebooked(RecentFills.Trade fill) {
+        Conversion latest = state.adjustments.of(fill.instrument()).latestConversion();
+        if (latest != null
+                && !latest.before()
+                        .exactMultiplier()
+                        .equals(state.instruments.given(fill.instrument()).exactMultiplier())
+                && state.history.of(fill.account()).cashBreaks().stream()
+                        .anyMatch(found -> found.cutOffNs() >= fill.timeNs())) {
+            effects.toAccount(
+                    fill.account(),
+                    new AccountEffect.Noted(
+                            doubt(Reason.Cause.UNCLEAR_ORDER, fill.instrument(), latest.effectiveNs())));
         }
     }
 
