@@ -13,6 +13,7 @@ import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
+import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
 
@@ -103,6 +104,21 @@ class OrderPropertyCasesTest {
         desk.tick(osi("X", "60"), "1.5", 60);
         save(new PriceConfirmation(osi("X", "60"), "kim", "priced again", 100 * SECOND, true));
         assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void anOptionMayCatchUpWithItsStockAfterASplit() {
+        save(fill(1, 4, 5));
+        desk.tick("X", "110", 101);
+        save(split(1, 2, 1, 150, 150));
+        desk.clock(200);
+        restart(desk);
+
+        desk.tick("C", "10", 201);
+        assertThat(doubts(desk, "A")).isEmpty();
+
+        desk.tick("C", "20", 202);
+        assertThat(doubts(desk, "A")).containsExactly(SUSPECT_MARK);
     }
 
     private void save(Input... inputs) {

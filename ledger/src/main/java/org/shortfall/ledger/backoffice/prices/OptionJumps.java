@@ -3,7 +3,9 @@ package org.shortfall.ledger.backoffice.prices;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.effects.ListedInstrument;
@@ -186,6 +188,27 @@ public final class OptionJumps {
                         && !state.versions.has(RuleChange.ONE_GATE_FOR_MARKS));
         if (isOtherContract || (isRestated && !table.isSuspect(id))) {
             table.clear(id);
+        }
+    }
+
+    /**
+     * Converts an instrument, and keeps an option's trusted quote with its underlying's price then. Otherwise a quote that catches up with
+     * a move from before the conversion would look like a jump. Once prices in the new terms have come, that pair may be in either.
+     */
+    public void across(int id, Conversion conversion, Runnable convert) {
+        boolean isKept = state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                && !table.isBlank(id)
+                && !table.isSuspect(id)
+                && IntStream.of(id, instruments.get(id).terms().underlying())
+                        .allMatch(each -> instruments.latestTick(each).timeNs() < conversion.effectiveNs());
+        OptionQuote trusted = isKept ? table.latest(id) : null;
+        convert.run();
+        if (trusted != null) {
+            table.start(
+                    id,
+                    conversion.ratio().price(trusted.mark()),
+                    conversion.ratio().price(trusted.delivered()),
+                    SuspectMarks.periodAt(state.calendar.nowNs()));
         }
     }
 

@@ -46,7 +46,8 @@ public record Converter(Sections state, Effects effects) {
                 .anyMatch(id ->
                         !state.instruments.isOption(id) && state.doubts.isOnInstrument(id, Reason.Cause.SUSPECT_MARK));
         instruments.stream().forEach(id -> {
-            convert(id, conversions.apply(id), hasJumped);
+            Conversion conversion = conversions.apply(id);
+            state.prices.jumps.across(id, conversion, () -> convert(id, conversion, hasJumped));
             payouts.put(id, state.adjustments.payouts(id));
             state.met.add(Need.instrument(id));
         });
