@@ -5,10 +5,12 @@ import static java.math.BigDecimal.ZERO;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -38,6 +40,7 @@ import org.shortfall.protocol.service.Inventory.Use;
  */
 final class Comparison {
     private static final int CENTS = 2;
+    private static final int LEGS_OF_A_CORRECTION = 2;
 
     private record Key(String book, Article article) {}
 
@@ -61,6 +64,9 @@ final class Comparison {
 
     /** The later amendments that left their holdings' quantities alone, so that only cash can show them. */
     private final List<Amendment> cashAmendments = new ArrayList<>(0);
+
+    /** The currencies of holdings that were amended more than once since, of which the statement may have only some. */
+    private final Set<String> partlyAmended = new HashSet<>();
 
     private final List<Accrued> dividends;
     private final List<Accrual> paidDividends = new ArrayList<>(0);
@@ -170,6 +176,9 @@ final class Comparison {
         BigDecimal amended = sides.amendments.isEmpty()
                 ? ZERO
                 : sum(sides.amendments.stream().map(Amendment::quantity));
+        if (sides.amendments.size() > LEGS_OF_A_CORRECTION) {
+            sides.amendments.forEach(later -> partlyAmended.add(later.currency()));
+        }
         if (amended.signum() == 0) {
             cashAmendments.addAll(sides.amendments);
         }
@@ -224,7 +233,9 @@ final class Comparison {
         Match match = unpaid.match(List.of(change, change.subtract(amended)), roundingOf(stated));
         if (match == null) {
             // A break is the net of all differences, so one of any size may have a dividend in it.
-            heldBack |= amended.signum() != 0 || !unpaid.all().isEmpty();
+            heldBack |= amended.signum() != 0
+                    || partlyAmended.contains(currency)
+                    || !unpaid.all().isEmpty();
         } else {
             match.paid().forEach(each -> paidDividends.add(each.accrual()));
             change = match.rest();

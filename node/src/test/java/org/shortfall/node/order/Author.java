@@ -46,8 +46,9 @@ final class Author {
     private final Week week;
     private final List<Consumer<Model>> history = new ArrayList<>();
     private final Map<Integer, Deal> deals = new HashMap<>();
+    private final List<BigDecimal> paid = new ArrayList<>();
     private final Set<String> opened = new HashSet<>();
-    private final Set<String> actionsTaken = new HashSet<>();
+    private final Set<String> splitsTaken = new HashSet<>();
     private final Map<String, Integer> lastDelivery = new HashMap<>();
     private int now;
     private int parts;
@@ -91,17 +92,13 @@ final class Author {
                 happen(then -> then.trade(account, "", id, number(quantity), cost));
             }
         });
-        if (positions(account).isEmpty()) {
-            // An account that opens with nothing but a debit is rightly flagged, so this one has paid it off.
-            balances(account)
-                    .forEach((currency, amount) -> happen(then -> then.account(account)
-                            .credit(currency, amount.min(ZERO).negate())));
-        }
         Map<String, BigDecimal> cash = balances(account);
         send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
-        if (!positions(account).isEmpty()) {
-            send("positions", Way.OPEN, account, positions(account).toArray(Row[]::new));
-        }
+        // The manual says that an account of cash alone gets a position of 0.
+        List<Row> rows = positions(account).isEmpty()
+                ? List.of(Row.of("positions", "account", account, "instrument", Firm.UNTRADED, "quantity", 0))
+                : positions(account);
+        send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
         if (cash.get(Firm.EURO).signum() != 0) {
             Row row = numbered("cash", "bank").with("account", account, "amount", cents(cash.get(Firm.EURO)));
             send("euros", Way.LOAD, account, row.with("currency", Firm.EURO));
@@ -260,7 +257,7 @@ final class Author {
     /** No company splits twice by much the same ratio in one week. */
     private void split(String stock, int newShares, int oldShares, Runnable beforeAdjustments) {
         long roughRatio = Math.round(4 * Math.log((double) newShares / oldShares));
-        if (model.instrument(stock).gone || newShares == oldShares || !actionsTaken.add(stock + " x" + roughRatio)) {
+        if (model.instrument(stock).gone || newShares == oldShares || !splitsTaken.add(stock + " x" + roughRatio)) {
             return;
         }
         happen(then -> then.split(stock, number(newShares), number(oldShares)));
@@ -279,21 +276,21 @@ final class Author {
         }
     }
 
+    /** The manual takes two dividends of one date, or of much the same amount, for one. */
     private void dividend(Event.Dividend dividend) {
         Instrument stock = model.instrument(dividend.stock());
         BigDecimal amount = cents(stock.mark.multiply(BigDecimal.valueOf(dividend.thousandthsOfMark(), 3)));
         if (stock.gone
                 || amount.signum() == 0
-                || Stream.of(-1, 0, 1)
-                        .anyMatch(cent ->
-                                actionsTaken.contains(stock.id + " pays " + amount.add(BigDecimal.valueOf(cent, 2))))
+                || paid.stream()
+                        .anyMatch(other -> other.subtract(amount).abs().compareTo(Model.share("0.02", amount)) <= 0)
                 || all(Event.Dividend.class)
                         .anyMatch(other -> other.stock().equals(stock.id)
                                 && other.time() < now
                                 && now - other.time() < When.DAY)) {
             return;
         }
-        actionsTaken.add(stock.id + " pays " + amount);
+        paid.add(amount);
         happen(then -> then.dividend(stock.id, amount, dividend.time() + dividend.paidAfterDays() * When.DAY));
         Row row = numbered("dividends", "actions").with("instrument", stock.id, "amount", amount, "ex_time", time());
         send("dividend", Way.ANNOUNCE, null, row);

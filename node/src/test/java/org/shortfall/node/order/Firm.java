@@ -18,6 +18,7 @@ final class Firm {
     static final List<String> OPTIONS = List.of("AAA-C1", "AAA-C2", "AAA-P1", "CCC-C1");
     static final String FUTURE = "FUT";
     static final String EURO = "EUR";
+    static final String UNTRADED = "ZZZ";
 
     private Firm() {}
 
@@ -36,6 +37,7 @@ final class Firm {
         add(model, "BBB", Kind.STOCK, "80");
         add(model, "CCC", Kind.STOCK, "60");
         add(model, "EEE", Kind.STOCK, "40").currency = EURO;
+        add(model, UNTRADED, Kind.STOCK, "10");
         add(model, FUTURE, Kind.FUTURE, "200").multiplier = new BigDecimal("50");
         option(model, "AAA-C1", Kind.CALL, "55");
         option(model, "AAA-C2", Kind.CALL, "110");

@@ -1,52 +1,60 @@
 package org.shortfall.node.order;
 
-import static org.shortfall.node.order.When.DAY;
-import static org.shortfall.node.order.When.HOUR;
+import static org.shortfall.node.order.SmallWeeks.FRIDAY;
+import static org.shortfall.node.order.SmallWeeks.MONDAY_NIGHT;
+import static org.shortfall.node.order.SmallWeeks.THURSDAY;
+import static org.shortfall.node.order.SmallWeeks.TUESDAY;
+import static org.shortfall.node.order.SmallWeeks.WEDNESDAY;
+import static org.shortfall.node.order.SmallWeeks.late;
+import static org.shortfall.node.order.SmallWeeks.opening;
+import static org.shortfall.node.order.SmallWeeks.purchase;
+import static org.shortfall.node.order.SmallWeeks.statement;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
 
 /**
  * An open bug: the {@linkplain Shrinker#shape shapes} of the smallest weeks that show it, and one such week, which must still
  * fail. Take it out with its fix.
  */
 record KnownFailure(String bug, String shapes, Week example) {
-    private static final int MONDAY_NIGHT = 21 * HOUR;
-    private static final int TUESDAY = DAY + 10 * HOUR;
-    private static final int WEDNESDAY = TUESDAY + DAY;
-
     static final List<KnownFailure> ALL = List.of(
             new KnownFailure(
-                    "a statement books what a late input books too",
-                    "WRONG.*\\(late.* statement.*",
+                    "a dividend's payment is loaded as cash before the late input that earns the dividend",
+                    "WRONG.*\\(late\\).* dividend.* payment.*",
                     late(
-                            List.of(MONDAY_NIGHT + " positions"),
-                            opening("CCC"),
-                            new Event.CashMerger(TUESDAY, "CCC"),
-                            new Event.Statement(WEDNESDAY, "ASH"))),
-            new KnownFailure(
-                    "a dividend's payment is loaded as cash too",
-                    "WRONG.* payment.*",
-                    late(
-                            List.of(WEDNESDAY + " payment to ASH"),
+                            List.of(THURSDAY + " payment to ASH", MONDAY_NIGHT + " positions"),
                             opening("AAA"),
                             new Event.Dividend(TUESDAY, "AAA", 10, 0),
-                            new Event.Payment(WEDNESDAY, TUESDAY))));
+                            new Event.Payment(THURSDAY, TUESDAY))),
+            new KnownFailure(
+                    "a late adjustment changes what a fill cost, after a statement has put that right",
+                    "WRONG.* (split\\(late\\) adjustment|adjustment\\(late\\)).* trade.* statement.*",
+                    late(
+                            List.of(TUESDAY + " adjustment of AAA-P1"),
+                            opening("BBB"),
+                            new Event.Split(TUESDAY, "AAA", 5, 4),
+                            purchase(WEDNESDAY, "AAA-P1", 2),
+                            statement(FRIDAY))),
+            new KnownFailure(
+                    "a trade that only a statement books misses a dividend that the statement still lacks",
+                    "WRONG.* trade\\(late\\).* dividend.* statement.*",
+                    late(
+                            List.of(TUESDAY + " trade"),
+                            opening("AAA"),
+                            purchase(TUESDAY, "BBB", 100),
+                            new Event.Dividend(WEDNESDAY, "BBB", 10, 30),
+                            statement(THURSDAY))),
+            new KnownFailure(
+                    "a late split leaves a dividend on the old shares, after a statement has booked the new ones",
+                    "WRONG.* split\\(late\\).* dividend.* statement.*",
+                    late(
+                            List.of(TUESDAY + " split"),
+                            opening("BBB"),
+                            new Event.Split(TUESDAY, "BBB", 2, 1),
+                            new Event.Dividend(WEDNESDAY, "BBB", 10, 30),
+                            statement(THURSDAY))));
 
     static boolean includes(String shape) {
-        return ALL.stream().anyMatch(known -> Pattern.matches(known.shapes, shape));
-    }
-
-    private static Event opening(String held) {
-        return new Event.Opening(MONDAY_NIGHT, "ASH", 10_000, 0, Map.of(held, 333));
-    }
-
-    /** The calls with these keys come last, in this order. */
-    private static Week late(List<String> keys, Event... events) {
-        Map<String, List<Integer>> arrivals = new HashMap<>();
-        keys.forEach(key -> arrivals.put(key, List.of(When.END - keys.size() + keys.indexOf(key))));
-        return new Week(List.of(events), Firm.OPTIONS, List.of(), arrivals, List.of());
+        return ALL.stream().anyMatch(known -> shape.matches(known.shapes));
     }
 }

@@ -60,11 +60,7 @@ record Verdict(String account, Kind kind, String why) {
                         inOrder.endings.get(account).figures().requirement());
             }
             List<String> differences = ending.figures().differencesFrom(right);
-            // Nothing tells an account of cash alone from one whose positions are late. That flag excuses no figure
-            // here.
-            boolean isCashAlone = ending.margin().reasons().size() == 1
-                    && ending.margin().reasons().getFirst().detail().contains("opened with cash alone");
-            if (ending.margin().incomplete() && !isCashAlone) {
+            if (ending.margin().incomplete()) {
                 List<String> reasons =
                         ending.margin().reasons().stream().map(Reason::message).toList();
                 verdicts.add(new Verdict(account, Kind.FLAGGED, String.join("; ", reasons)));

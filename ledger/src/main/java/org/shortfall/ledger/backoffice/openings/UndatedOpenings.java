@@ -244,10 +244,15 @@ public final class UndatedOpenings {
             times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed));
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
                 doubt(account, cutOff.timeNs());
-            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs) {
+            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs && !isOutdated(account, cutOff)) {
                 endDoubt(account);
             }
         }
+    }
+
+    /** An opening that is loaded again says nothing about a statement since. */
+    private boolean isOutdated(int account, CutOff cutOff) {
+        return hasOneCutOff() && cutOff.timeNs() < state.cutOffs.of(account).tradesNs();
     }
 
     public Verdict take(UnknownTime time) {

@@ -118,7 +118,9 @@ public final class DatedPostings implements Section {
     }
 
     public long presentNs() {
-        return state.cutOffs.present(state.calendar.bodyNs());
+        // A batch of fills has no time of its own, and may release an amendment long after a quiet shard's last epoch.
+        long entryNs = state.history.isKept() ? state.progress.entryTimeNs() : 0;
+        return state.cutOffs.present(Math.max(entryNs, state.calendar.bodyNs()));
     }
 
     /** Only a replay has a follower. */
