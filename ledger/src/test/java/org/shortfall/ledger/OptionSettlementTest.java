@@ -26,6 +26,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 
 /** A and B are each short ten calls at 100, which expired yesterday. */
@@ -129,6 +130,24 @@ class OptionSettlementTest {
         desk.send(new Expiry("C", 0));
 
         assertThat(doubts(desk, "A")).containsExactly(AWAITED_DELIVERY);
+    }
+
+    @Test
+    void afterAMergerItIsJudgedByItsOwnStocksClose() {
+        Desk desk = desk("stock", "110", "");
+        desk.send(terms("P kind=put price=6 underlying=X strike=116 expiry=1970-01-11"));
+        desk.send(new OpeningPosition("B", "", "P", -10));
+        desk.send(terms("BUYER kind=stock price=220"));
+        desk.send(split(1, 1, 2, NOON + DAY, CLOSE + DAY));
+        assertThat(desk.send(new SymbolChange("X", "BUYER"))).isEqualTo(SAVED);
+
+        desk.rig.apply(new Expiry("C", price("10")), new Expiry("P", 0));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("-10000");
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(doubts(desk, "B")).containsExactly(AWAITED_DELIVERY);
+        desk.send(Delivery.assignment("occ", 1, "B", "", "P", Quantity.of(10), (CLOSE + DAY) * SECOND));
+        assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);
     }
 
     /** A row with no time is dated as it is loaded, which may be after the next morning's split. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -178,8 +179,8 @@ public final class BookedDeliveries implements Section {
 
     /** A row with no time is dated as it comes. If its option had expired before a split, it would deliver new shares for old. */
     private void doubtIfOutlivedBySplit(Booked booked) {
-        int stock = state.instruments.get(booked.option).terms().underlying();
-        if (state.adjustments.of(stock).conversions().stream()
+        if (Stream.of(new MarksAtExpiry(state).underlying(booked.option), booked.trade.instrument)
+                .flatMap(stock -> state.adjustments.of(stock).conversions().stream())
                 .anyMatch(split -> split.effectiveNs() <= booked.timeNs()
                         && state.unadjusted.expiredBefore(booked.option, split.effectiveNs()))) {
             doubt(booked, Reason.Cause.LATE_SPLIT, Wording.DELIVERED_AFTER_ITS_DAY);

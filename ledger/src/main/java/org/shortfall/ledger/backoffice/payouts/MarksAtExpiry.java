@@ -23,22 +23,29 @@ record MarksAtExpiry(Sections state) {
         return JournalDays.startNs(expiry == null ? lastDay : Math.clamp(expiry.toEpochDay() + 1, 0, lastDay));
     }
 
+    /** A merger since may have moved the option to another. */
+    int underlying(int option) {
+        return state.arrivals.stockAt(option, endNs(option) - 1);
+    }
+
     /** The mark in force counts even after that day, since the history is rough and may lack the close. */
     LongStream closes(int option) {
-        int underlying = state.instruments.get(option).terms().underlying();
-        long present = state.adjustments.markInForce(underlying);
-        if (!state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE)
-                || state.adjustments.isSettled(underlying)
-                || state.adjustments.of(underlying).override() != null) {
-            return LongStream.of(present);
+        if (!state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE)) {
+            return LongStream.of(state.adjustments.markInForce(
+                    state.instruments.get(option).terms().underlying()));
         }
+        int underlying = underlying(option);
         long lastNs = endNs(option) - 1;
         SplitHistory splits = state.adjustments.of(underlying).splits();
         Conversion own = state.adjustments.of(option).latestConversion();
-        return splits != null
-                        && splits.eraAt(lastNs) != splits.presentEra()
-                        && (own == null || own.effectiveNs() <= lastNs)
-                ? LongStream.of(splits.price(splits.eraAt(lastNs)))
+        if (splits != null
+                && splits.eraAt(lastNs) != splits.presentEra()
+                && (own == null || own.effectiveNs() <= lastNs)) {
+            return LongStream.of(splits.price(splits.eraAt(lastNs)));
+        }
+        long present = state.adjustments.markInForce(underlying);
+        return state.adjustments.of(underlying).override() != null
+                ? LongStream.of(present)
                 : LongStream.of(present, state.prices.history.markAt(underlying, lastNs, present));
     }
 
