@@ -68,6 +68,20 @@ class LostHistoryTest {
     }
 
     @Test
+    void positionsBetweenItsOldRunAndItsNewFolderAreLeftToAnotherSite() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.miss(OPENING);
+            for (int number = 1; number <= 2 * INPUTS; number++) {
+                files.miss(payment(number, 1));
+            }
+            files.catchUpFromPeer();
+        }
+        assertThatThrownBy(() -> requireEquity(INPUTS + 51, "150"))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("ask another site");
+    }
+
+    @Test
     void snapshotsThatARecoveryLostAreNotTakenForTheNewJournals(@TempDir Path early, @TempDir Path old) {
         StorageOptions options = StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(early));
         try (NodeFiles files = new NodeFiles(old, options)) {

@@ -47,6 +47,9 @@ public final class Replay implements AutoCloseable {
         } else if (reader.end().condition() == Condition.DAMAGED
                 && !endsArchive(reader.end().segment())) {
             throw new DamagedFileException(reader.end().detail());
+        } else {
+            // Only the newest stretch can still grow.
+            atGap = lastIndex != Long.MAX_VALUE;
         }
         return record;
     }
