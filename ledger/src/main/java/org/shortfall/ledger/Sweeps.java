@@ -42,6 +42,7 @@ final class Sweeps {
     private List<Consumer<Census>> awaitingEpoch = new ArrayList<>();
     private int crossingsInHistory;
     private long knownAfterEpoch;
+    private long lastEpoch;
     private int inShortfall;
     private List<Reason> staleMarksInUse = List.of();
     private volatile int unswept;
@@ -78,6 +79,11 @@ final class Sweeps {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes it.
     void sweep(Tag tag) {
+        // A recovery skips the epochs that it may have lost, and a subscriber may have heard of those.
+        if (tag.epoch() != lastEpoch + 1) {
+            skip();
+        }
+        lastEpoch = tag.epoch();
         unswept++;
         Consumer<Findings> swept = inTurn(crossed -> {
             unswept--;

@@ -17,6 +17,7 @@ import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Restoration;
 
 class StreamTest {
     private final Rig rig = new Rig(2, 1);
@@ -63,6 +64,17 @@ class StreamTest {
         assertThat(rig.swept).map(crossings -> crossings.accounts().size()).containsExactly(1, 0, 1);
         assertThat(after(2)).isNull();
         assertThat(after(3)).map(crossings -> crossings.tag().epoch()).containsExactly(4L);
+    }
+
+    @Test
+    void aCursorThatARecoveryMayHaveLostMustTakeTheListAgain() {
+        define(1);
+        rig.apply(epoch(0, 20, 1));
+        rig.apply(new Restoration(1));
+        rig.apply(epoch(0, 20, 2));
+        assertThat(rig.breaks).isOne();
+        assertThat(after(5)).isNull();
+        assertThat(after(rig.ledger.applied().epoch())).isEmpty();
     }
 
     @Test
