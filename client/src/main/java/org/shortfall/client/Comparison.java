@@ -40,7 +40,6 @@ import org.shortfall.protocol.service.Inventory.Use;
  */
 final class Comparison {
     private static final int CENTS = 2;
-    private static final int LEGS_OF_A_CORRECTION = 2;
 
     private record Key(String book, Article article) {}
 
@@ -65,7 +64,7 @@ final class Comparison {
     /** The later amendments that left their holdings' quantities alone, so that only cash can show them. */
     private final List<Amendment> cashAmendments = new ArrayList<>(0);
 
-    /** The currencies of holdings that were amended more than once since, of which the statement may have only some. */
+    /** The currencies of holdings that have been corrected since, or busted twice. The statement may have a state in between, such as an earlier correction. */
     private final Set<String> partlyAmended = new HashSet<>();
 
     private final List<Accrued> dividends;
@@ -176,7 +175,7 @@ final class Comparison {
         BigDecimal amended = sides.amendments.isEmpty()
                 ? ZERO
                 : sum(sides.amendments.stream().map(Amendment::quantity));
-        if (sides.amendments.size() > LEGS_OF_A_CORRECTION) {
+        if (sides.amendments.size() > 1) {
             sides.amendments.forEach(later -> partlyAmended.add(later.currency()));
         }
         if (amended.signum() == 0) {

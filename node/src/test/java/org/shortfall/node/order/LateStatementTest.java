@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A true statement that is reconciled late must not undo an amendment from after its cut-off. */
+/** Small weeks in which a true statement or payment meets a late input. Each once ended wrong, with no flag. */
 class LateStatementTest {
     @Test
     void itMayHaveOnlyTheFirstOfTwoLateCorrections() {
@@ -55,6 +55,42 @@ class LateStatementTest {
                         purchase(TUESDAY, "BBB", 100),
                         statement(WEDNESDAY),
                         new Event.Amendment(THURSDAY, TUESDAY, 100, 5, false)));
+    }
+
+    @Test
+    void itMayHaveACorrectionThatALaterOneHasPassed() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(WEDNESDAY + " amendment", THURSDAY + " statement"),
+                        opening("AAA"),
+                        purchase(TUESDAY, "BBB", 100),
+                        new Event.Amendment(WEDNESDAY, TUESDAY, 150, 8, false),
+                        statement(THURSDAY),
+                        new Event.Amendment(FRIDAY, TUESDAY, 100, 8, false)));
+    }
+
+    @Test
+    void itMayLackTheDividendOfATradeThatOnlyItHasBooked() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(TUESDAY + " trade"),
+                        opening("AAA"),
+                        purchase(TUESDAY, "BBB", 100),
+                        new Event.Dividend(WEDNESDAY, "BBB", 10, 30),
+                        statement(THURSDAY)));
+    }
+
+    @Test
+    void aLateSplitShowsThatCashWasADividendsPayment() {
+        Week week = late(
+                List.of(THURSDAY + " payment to ASH", TUESDAY + " split"),
+                opening("AAA"),
+                new Event.Split(TUESDAY, "AAA", 2, 1),
+                new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
+                new Event.Payment(THURSDAY, WEDNESDAY));
+        assertEnds(Verdict.Kind.FLAGGED, week);
     }
 
     private static void assertEnds(Verdict.Kind kind, Week week) {

@@ -95,6 +95,11 @@ public record StatedActions(Sections state, Effects effects) {
                 only,
                 exTimeNs,
                 account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
+        doubtEarlierPayments(instrument, exTimeNs);
+    }
+
+    /** Also follows a dividend that a late split has paid again, as it is then another amount. */
+    public void doubtEarlierPayments(int instrument, long exTimeNs) {
         List<BookEffect.Payment> since = state.postings.paidSince(exTimeNs).stream()
                 .filter(cash -> state.ownership.owns(cash.account()))
                 .map(cash -> new BookEffect.Payment(cash.account(), cash.currency(), cash.amount(), cash.timeNs()))
@@ -160,6 +165,7 @@ public record StatedActions(Sections state, Effects effects) {
         // A late split pays later dividends again, but not where a statement covers them.
         for (Dividend later : state.history.isKept() ? state.dividends.paid(stock) : List.<Dividend>of()) {
             long exTimeNs = later.exTimeNs();
+
             if (exTimeNs >= effectiveNs && state.cutOffs.coversAny(exTimeNs)) {
                 effects.toHolders(new BookEffect.DoubtedAccruals(
                         accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
@@ -198,6 +204,19 @@ public record StatedActions(Sections state, Effects effects) {
                     fill.account(),
                     new AccountEffect.Noted(
                             doubt(Reason.Cause.UNCLEAR_ORDER, fill.instrument(), latest.effectiveNs())));
+        }
+    }
+
+    /** Follows the dismissal of a trade that a statement has. Its shares earned later dividends, which that statement may still lack. */
+    void dismissed(int account, int instrument, long timeNs) {
+        for (Dividend later : state.history.isKept() ? state.dividends.paid(instrument) : List.<Dividend>of()) {
+            long exTimeNs = later.exTimeNs();
+            if (exTimeNs > timeNs
+                    && exTimeNs > state.history.of(account).openedNs()
+                    && state.cutOffs.coversCash(account, exTimeNs)) {
+                effects.toAccount(
+                        account, new AccountEffect.Noted(doubt(Reason.Cause.UNCLEAR_ORDER, instrument, exTimeNs)));
+            }
         }
     }
 

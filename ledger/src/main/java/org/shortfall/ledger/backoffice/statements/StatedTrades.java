@@ -63,6 +63,7 @@ public record StatedTrades(Sections state) {
             state.history.setAmended(account, state.postings.presentNs());
         }
         state.history.hadUnbookedTrade(account);
+        state.statedActions.dismissed(account, instrumentOf(trade), trade.timeNs());
         if (state.history.of(account).amendedNs() != 0) {
             state.doubts.raise(
                     account,
