@@ -54,7 +54,7 @@ final class Forerunners {
         Landmark last = one.bookmark.landmark();
         return last.isKnown()
                 && earlier.stream()
-                        .anyMatch(other -> other.isOpen()
+                        .anyMatch(other -> !other.hasLoggedOut
                                 && other.bookmark.landmark().equals(last)
                                 && other.bookmark.next() > logonNumber);
     }

@@ -103,7 +103,8 @@ final class Numbering {
                 dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
                 false,
                 resendsReports,
-                unprovenSkip);
+                // The connection may end before its recovery is judged.
+                unprovenSkip == 0 && !resendsReports && recovery.skipped > 0 ? recovery.firstSkipped : unprovenSkip);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */

@@ -10,11 +10,13 @@ import static org.shortfall.fix.Result.SUMMARY;
 import static org.shortfall.fix.reports.Texts.wrapped;
 import static org.shortfall.model.Decimals.ONE;
 
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.ClusterDirectory;
@@ -250,6 +254,37 @@ class BookerTest {
         book(report("17=1|442=2|12=5"), report("17=2|442=2|55=BETA|54=2|31=20|12=5|136=1|137=200"), summary);
         assertHolds("ACME 10", "BETA -10");
         assertEquity("-210");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unmarkedLegsOfOtherOrdersAtTheirSummarysTimeAreNotBookedTwice(boolean isSummaryFirst) {
+        String summary =
+                report("17=S|55=PAIR|442=3|31=0|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=1|637=20");
+        String first = report("17=1|37=O1");
+        String second = report("17=2|37=O2|55=BETA|54=2|31=20");
+        book(isSummaryFirst ? new String[] {summary, first, second} : new String[] {first, second, summary});
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    void instrumentsAreFetchedInPartsSinceTheWholeMayNotFitInTheHeap() {
+        cluster.client
+                .submitAll(IntStream.range(0, 12_000)
+                        .mapToObj(number -> Instrument.stock("MANY" + number, ONE))
+                        .toList())
+                .join();
+        ShortfallClient tight = (ShortfallClient) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ShortfallClient.class},
+                (_, method, args) -> args != null && args.length == 3 && args[1] instanceof Query.Instruments
+                        ? CompletableFuture.failedFuture(
+                                new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "no room"))
+                        : method.invoke(cluster.client, args));
+        booker = new Booker(SESSION, tight, new ClusterDirectory(tight, 1, (_, _) -> false));
+
+        assertThat(book(report("17=1|55=MANY11999|31=1|15=EUR"), report("17=2|15=EUR"), report("17=3")))
+                .containsExactly(REJECTED, REJECTED, SAVED);
     }
 
     @Test
@@ -528,7 +563,14 @@ class BookerTest {
         String pair = "55=EUR/USD|167=FOR|31=1|";
         assertThat(book(report(pair + "17=1|15=EUR"), report(pair + "17=2|15=USD")))
                 .containsExactly(SAVED, REJECTED);
-        assertFlagged("EUR 10");
+        assertFlagged();
+        assertThat(cluster.client
+                        .query(1, new Query.Detail(account, 10), Consistency.CONFIRMED)
+                        .join()
+                        .value()
+                        .cash()
+                        .get("EUR"))
+                .isEqualByComparingTo("10");
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.shortfall.model.Times;
 final class EventEncoder {
     private final EventId id;
     private final OutputStream out;
+    private final long startedNs = System.nanoTime();
     private long heartbeatTimeNs;
 
     EventEncoder(EventId id, OutputStream out) {
@@ -44,7 +45,8 @@ final class EventEncoder {
                 id.moveTo(event.cursor());
                 write(
                         "heartbeat",
-                        JsonViews.age(beat.priceAgeMs() + waitedMs.getAsLong(), beat.stale(), beat.reasons()),
+                        JsonViews.age(beat.priceAgeMs() + waitedMs.getAsLong(), beat.stale(), beat.reasons())
+                                .with("sent_ms", HttpReply.msSince(startedNs)),
                         event);
             }
             case StreamEvent.Gap gap -> {

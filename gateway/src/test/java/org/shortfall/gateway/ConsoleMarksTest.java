@@ -165,6 +165,21 @@ class ConsoleMarksTest {
     }
 
     @Test
+    @Order(0)
+    void aStreamThatQueuesOnASlowLinkIsNotLive() throws Exception {
+        try (Relay relay = new Relay(cluster.folder.config().node("a1").httpPort())) {
+            browser.open(relay.url() + "/#token=read");
+            browser.sees("#health", "Live");
+
+            relay.setSpeed(2000);
+            browser.sees("#health", "STALE: SLOW LINK");
+
+            relay.setSpeed(0);
+            browser.sees("#health", "Live");
+        }
+    }
+
+    @Test
     @Order(8)
     void everyDoubtCanBeReached() throws Exception {
         save("accounts", "{'account':'unbooked','cash':'1'}");

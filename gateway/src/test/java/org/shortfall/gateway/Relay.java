@@ -10,6 +10,7 @@ import java.net.Socket;
 final class Relay implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
     private volatile boolean silent;
+    private volatile int bytesPerSecond;
 
     Relay(int nodePort) throws IOException {
         Thread.startVirtualThread(() -> accept(nodePort));
@@ -21,6 +22,11 @@ final class Relay implements AutoCloseable {
 
     void setSilent(boolean silent) {
         this.silent = silent;
+    }
+
+    /** Zero for no limit. */
+    void setSpeed(int bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     @Override
@@ -47,7 +53,11 @@ final class Relay implements AutoCloseable {
         try (from;
                 to) {
             InputStream in = from.getInputStream();
-            for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
+            for (int count; (count = in.read(buffer, 0, bytesPerSecond == 0 ? buffer.length : 128)) >= 0; ) {
+                int limit = bytesPerSecond;
+                if (limit != 0) {
+                    Thread.sleep(1000L * count / limit);
+                }
                 while (silent) {
                     Thread.sleep(10);
                 }

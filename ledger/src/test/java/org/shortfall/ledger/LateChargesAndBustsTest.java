@@ -51,6 +51,22 @@ class LateChargesAndBustsTest {
         assertThat(desk.rig.margin("A").reasons()).singleElement().asString().contains("closed");
     }
 
+    @Test
+    void chargesThatAreDroppedWithTheirDateWhileTheirTradeWaitsFlagTheAccount() {
+        Desk desk = new Desk(STOCK, ACCOUNT);
+        desk.rig.apply(
+                new Execution(id("waits"), "", "NEW", Quantity.of(1), 50 * ONE, Desk.SECOND), commission("waits", 5));
+        for (int day = 1; day <= ExecutionId.KEPT_TRADE_DATES; day++) {
+            desk.send(new Execution(
+                    id("later").onDay(day), "", "X", Quantity.of(1), 50 * ONE, day * 86_400L * Desk.SECOND));
+        }
+
+        desk.send(Instrument.stock("NEW", 50 * ONE));
+
+        assertThat(desk.quantity("A", "NEW")).isEqualTo(1);
+        assertThat(desk.rig.margin("A").reasons()).singleElement().asString().contains("commission");
+    }
+
     private static Execution trade(String execId) {
         return new Execution(id(execId), "", "X", Quantity.of(1), 50 * ONE, 90 * Desk.SECOND);
     }

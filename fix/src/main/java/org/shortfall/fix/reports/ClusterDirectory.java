@@ -1,6 +1,7 @@
 package org.shortfall.fix.reports;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.ListedDirectory;
+import org.shortfall.protocol.service.CataloguePart;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
@@ -82,11 +84,7 @@ public final class ClusterDirectory {
     private synchronized Directory update(Consistency consistency) {
         TermsNews news = ask(copy, consistency).join();
         for (int fetches = 0; news.defined() == null && fetches < MOST_FETCHES; fetches++) {
-            ListedDirectory whole = client.query(copy.shard, new Query.Instruments(), Consistency.CONFIRMED)
-                    .join()
-                    .value()
-                    .directory();
-            copy = new Copy(copy.shard, news.position(), whole);
+            copy = new Copy(copy.shard, news.position(), fetch(copy.shard));
             news = ask(copy, Consistency.CONFIRMED).join();
             if (news.position() == copy.position) {
                 break;
@@ -97,6 +95,24 @@ public final class ClusterDirectory {
             copy = new Copy(copy.shard, news.position(), copy.directory.with(defined));
         }
         return copy.directory;
+    }
+
+    /** A node may have no room to send them all at once. Whatever changes meanwhile is in the next news. */
+    private ListedDirectory fetch(int shard) {
+        CataloguePart first = part(shard, 0);
+        List<Instrument> all = new ArrayList<>(first.catalogue().instruments());
+        CataloguePart latest = first;
+        for (int next = 1; !latest.isLast(); next++) {
+            latest = part(shard, next);
+            all.addAll(latest.catalogue().instruments());
+        }
+        return Directory.of(all, first.catalogue().aliases(), first.catalogue().past());
+    }
+
+    private CataloguePart part(int shard, int number) {
+        return client.query(shard, new Query.InstrumentsPart(number), Consistency.CONFIRMED)
+                .join()
+                .value();
     }
 
     private CompletableFuture<TermsNews> ask(Copy about, Consistency consistency) {

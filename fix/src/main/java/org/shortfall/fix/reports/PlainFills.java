@@ -73,6 +73,22 @@ final class PlainFills {
         return found.reversed();
     }
 
+    /** Whether one of the latest {@code most} fills, of whatever order, has this leg's account, figures and time. */
+    boolean hasTwin(Execution leg, int most) {
+        for (long number = added; number > Math.max(0, added - most); number--) {
+            Slot slot = slots.get(placeOf(number));
+            if (SpreadOrder.isSameTime(slot.timeNs, leg.timeNs())
+                    && slot.price == leg.price()
+                    && slot.sizeMillionths == leg.exactSize().millionths()
+                    && slot.isSale == (leg.id().side() == Side.SELL)
+                    && text(slot, 1).equals(leg.account())
+                    && text(slot, 4).equals(leg.instrument())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static void addIfOf(Slot slot, ExecutionId report, String order, List<Execution> found) {
         if (slot.tradeDay == report.tradeDate().toEpochDay()
                 && text(slot, 0).equals(order)

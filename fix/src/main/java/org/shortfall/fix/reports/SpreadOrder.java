@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 
@@ -34,6 +35,17 @@ final class SpreadOrder {
     boolean lacks(Execution leg, boolean isInSummary) {
         return (isInSummary ? hasMarkedLeg && !hasSummary : reported.isEmpty())
                 && (isInSummary ? reported : summarised).values().stream().anyMatch(other -> areAlike(leg, other));
+    }
+
+    /** Whether it has come only in summaries, one of which has a leg with this fill's figures and time. */
+    boolean summarises(Execution fill) {
+        return reported.isEmpty()
+                && summarised.values().stream()
+                        .anyMatch(leg -> isSameTime(leg.timeNs(), fill.timeNs()) && areAlike(leg, fill));
+    }
+
+    static boolean isSameTime(long oneNs, long otherNs) {
+        return Math.abs(oneNs - otherNs) < TimeUnit.SECONDS.toNanos(1);
     }
 
     private static boolean areAlike(Execution one, Execution other) {

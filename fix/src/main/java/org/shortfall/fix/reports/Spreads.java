@@ -42,6 +42,7 @@ final class Spreads {
     private final Sightings sightings;
     private final SequencedMap<Key, SpreadOrder> recent = new LinkedHashMap<>();
     private final PlainFills plain = new PlainFills();
+    private long latestSummaryNs;
     private int recentFills;
     private long turns;
 
@@ -66,6 +67,9 @@ final class Spreads {
      */
     Step fill(Notice.Traded traded, boolean wasRefused) {
         Execution fill = traded.execution();
+        if (!traded.isLeg() && !isTracked(traded) && mayBeUnmarkedLeg(fill)) {
+            return leftInDoubt(List.of(fill));
+        }
         if (traded.order().isEmpty() && !traded.isLeg()) {
             return Step.of(List.of(fill));
         }
@@ -124,6 +128,7 @@ final class Spreads {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
         List<Execution> legs = spread.legs();
+        legs.forEach(leg -> latestSummaryNs = leg.timeNs());
         return withOrder(spread.id(), spread.order(), order -> {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
@@ -137,7 +142,7 @@ final class Spreads {
                                 .and(reported.map(leg -> choose(fromReports, leg))
                                         .orElse(List.of()));
                     }
-                    if (!isChosen && mayBeAnotherOrders(legs, true)) {
+                    if (!isChosen && (mayBeAnotherOrders(legs, true) || areAllPlainFills(legs))) {
                         return leftInDoubt(legs);
                     }
                     if (isInAFile(spread)) {
@@ -177,6 +182,19 @@ final class Spreads {
         return recent.reversed().values().stream()
                 .takeWhile(order -> turns - order.turn < NEARBY_ORDERS)
                 .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
+    }
+
+    /** With no mark either, only the time ties a fill to a summary. This is on the hot path. */
+    private boolean mayBeUnmarkedLeg(Execution fill) {
+        return SpreadOrder.isSameTime(latestSummaryNs, fill.timeNs())
+                && recent.reversed().values().stream()
+                        .takeWhile(order -> turns - order.turn < NEARBY_ORDERS)
+                        .anyMatch(order -> order.summarises(fill))
+                && !sightings.has(fill.id());
+    }
+
+    private boolean areAllPlainFills(List<Execution> legs) {
+        return !legs.isEmpty() && legs.stream().allMatch(leg -> plain.hasTwin(leg, NEARBY_ORDERS));
     }
 
     private static Step leftInDoubt(List<Execution> legs) {

@@ -1,7 +1,7 @@
 // Follows the shortfall stream into the watchlist, resumes it when it breaks, and keeps what its heartbeats say.
 
 import { eventBatches } from "./events.js";
-import { msSince, now, pause, secondsSince } from "./time.js";
+import { duration, msSince, now, pause, secondsSince } from "./time.js";
 
 /** Ten missed heartbeats. */
 const SILENT_MS = 500;
@@ -10,6 +10,8 @@ const RETRY_MS = 1000;
 /** Even one stale heartbeat is shown for long enough to be seen. */
 const STALE_SHOWN_MS = 1000;
 const ASLEEP_MS = 2000;
+/** How much faster than the node's this machine's clock may run. */
+const DRIFT = 0.001;
 const WATCH_INTERVAL_MS = 100;
 
 export class Stream {
@@ -24,6 +26,9 @@ export class Stream {
   #heardAt = null;
   #beatAt = null;
   #reasons = new Map();
+  /** The heartbeat of this connection that came quickest, or its start, as {at, sentMs}. */
+  #quickest = null;
+  #lagMs = 0;
   /** The oldest prices of the last second or so: a figure that changed 20 times a second could not be read. */
   #age = { shownMs: 0, worstMs: 0, since: null };
 
@@ -41,7 +46,10 @@ export class Stream {
     if (!this.#beatAt) {
       return { state: this.#problem ? "lost" : "stale", word: "Connecting", reason: this.#problem };
     }
-    if (!this.#problem && msSince(this.#beatAt) <= SILENT_MS) return null;
+    if (!this.#problem && msSince(this.#beatAt) <= SILENT_MS) {
+      const late = `Every figure is stale: the stream reaches this page ${duration(this.#lagMs)} late.`;
+      return this.#lagMs > SILENT_MS ? { state: "stale", word: "Stale: slow link", reason: late } : null;
+    }
     const reason = `Every figure is stale: ${this.#problem || "the node is silent"}.`;
     return { state: "lost", word: "No connection", reason: `${reason} Last heard ${secondsSince(this.#beatAt)} ago.` };
   }
@@ -95,6 +103,7 @@ export class Stream {
     try {
       const headers = { "Last-Event-ID": this.#lastEventId };
       const response = await this.#api.open("v1/shortfalls/stream?stale=ok&updates=0.1", { headers, signal });
+      this.#quickest = { at: now(), sentMs: 0 };
       for await (const events of eventBatches(response.body)) {
         if (msSince(this.#watchedAt) > ASLEEP_MS) this.#watch();
         signal.throwIfAborted();
@@ -121,7 +130,10 @@ export class Stream {
     this.#lastEventId = id;
   }
 
-  #beat({ price_age_ms: ageMs, stale, reasons }) {
+  #beat({ price_age_ms: ageMs, stale, reasons, sent_ms: sentMs }) {
+    // Heartbeats that queue on a slow link still come one after another, and each was fresh when it was sent.
+    this.#lagMs = msSince(this.#quickest.at) * (1 - DRIFT) - (sentMs - this.#quickest.sentMs);
+    if (this.#lagMs < 0) this.#quickest = { at: now(), sentMs };
     this.#problem = "";
     this.#beatAt = this.#heardAt;
     for (const reason of reasons) this.#reasons.set(reason.message, { ...reason, heardAt: this.#heardAt });

@@ -228,6 +228,11 @@ public final class KeptReports implements Section {
         }
     }
 
+    /** The date that {@link #dropSurplusDate} would drop. */
+    public @Nullable LocalDate surplusDate() {
+        return haveCome(ExecutionId.KEPT_TRADE_DATES + 1) ? LocalDate.ofEpochDay(days[0]) : null;
+    }
+
     /** Drops the oldest trade date if there is one too many, and returns it. */
     public @Nullable LocalDate dropSurplusDate() {
         if (!haveCome(ExecutionId.KEPT_TRADE_DATES + 1)) {

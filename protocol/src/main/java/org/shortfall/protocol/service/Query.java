@@ -150,6 +150,9 @@ public sealed interface Query<R> {
     /** The instruments' current terms. */
     record Instruments() implements Heavy<Catalogue> {}
 
+    /** The same, for a caller that takes them a part at a time. Parts count from 0, and the first has the other names. */
+    record InstrumentsPart(int part) implements Heavy<CataloguePart> {}
+
     /** How far firm-wide inputs have come, and which instruments the shard's own batches after {@code after} concern. */
     record Propagation(long after) implements Query<PropagationStatus> {}
 

@@ -34,6 +34,7 @@ import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.service.Catalogue;
+import org.shortfall.protocol.service.CataloguePart;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
@@ -168,6 +169,8 @@ public final class Queries {
             case Query.ReportedForAnyone any ->
                 ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.fromApplyThread(SightingList::new));
             case Query.Instruments _ -> ledger.market(call.fromApplyThread(market -> catalogue(market, ledger)));
+            case Query.InstrumentsPart(int part) ->
+                ledger.market(call.fromApplyThread(market -> cataloguePart(market, ledger, part)));
             case Query.Vet(List<Input> inputs) -> ledger.objections(inputs, call.then(Objections::new));
             case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
             case Query.TermsSince(long copiedAt) -> ledger.termsNews(copiedAt, call.fromApplyThread(news -> news));
@@ -259,6 +262,23 @@ public final class Queries {
                         .toList(),
                 names.aliases(),
                 ledger.pastMeanings().all());
+    }
+
+    private CataloguePart cataloguePart(FrozenMarket market, Ledger ledger, int part) {
+        InstrumentNames names = ledger.names().instruments();
+        int from = Math.clamp((long) part * CataloguePart.IDS, 0, names.size());
+        int to = Math.min(from + CataloguePart.IDS, names.size());
+        requireHeap(HeapCosts.ofRows(to - from));
+        List<Instrument> terms = IntStream.range(from, to)
+                .filter(id -> market.isListed(id) && names.survives(id))
+                .mapToObj(id -> market.entry(id).terms())
+                .toList();
+        return new CataloguePart(
+                part == 0
+                        ? new Catalogue(
+                                terms, names.aliases(), ledger.pastMeanings().all())
+                        : new Catalogue(terms),
+                to == names.size());
     }
 
     /** Reports that name no account are filed under the empty name, and a name stays when its account moves. */

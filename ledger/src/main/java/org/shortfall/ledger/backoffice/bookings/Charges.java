@@ -169,6 +169,11 @@ final class Charges {
         }
     }
 
+    /** Precedes the dropping of the date of a trade that still waits. */
+    void giveUp(Execution trade) {
+        standing(trade).charges.forEach(charge -> doubt(trade.id(), charge, Wording.CHARGED_ON_NO_TRADE));
+    }
+
     void reversed(Trade trade) {
         Standing standing = standing(trade);
         if (standing.isPaid && trade.id() instanceof ExecutionId id) {

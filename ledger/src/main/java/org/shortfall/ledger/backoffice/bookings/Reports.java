@@ -282,6 +282,15 @@ public final class Reports {
     }
 
     void dropSurplusDate() {
+        LocalDate surplus = kept.surplusDate();
+        if (surplus != null) {
+            for (Suspended waiting : suspense.oldest(suspense.size(), instruments::isListed)) {
+                if (waiting.input() instanceof Execution trade
+                        && trade.id().tradeDate().equals(surplus)) {
+                    bookings.charges.giveUp(trade);
+                }
+            }
+        }
         LocalDate dropped = kept.dropSurplusDate();
         if (dropped != null) {
             abandon(target ->
