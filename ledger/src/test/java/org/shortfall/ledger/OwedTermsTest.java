@@ -24,6 +24,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 
@@ -176,6 +177,21 @@ class OwedTermsTest {
 
         assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
         assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);
+    }
+
+    @Test
+    void itsFlagsNameItByItsPresentSymbol() {
+        String old = ContractDesk.osi("X", "100");
+        desk.send(call(old, "100", "20"));
+        dividend("12", 10);
+        desk.fill("A", old, 1, "20", 15);
+
+        desk.send(split(1, 2, 1, 20, 100));
+
+        assertThat(desk.rig.margin("A").reasons())
+                .filteredOn(reason -> reason.cause() == UNADJUSTED_OPTION)
+                .map(Reason::instrument)
+                .containsExactlyInAnyOrder("C", ContractDesk.osi("X", "50"), ContractDesk.osi("X", "50"));
     }
 
     @Test

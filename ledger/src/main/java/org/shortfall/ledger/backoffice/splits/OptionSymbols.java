@@ -92,6 +92,7 @@ public record OptionSymbols(Sections state, Effects effects) {
             }
         }
         if (!lost.isEmpty()) {
+            state.owedTerms.renamed(option);
             doubtWhatCameFirst(option, lost.getFirst(), effectiveNs, since);
             if (hasSpans) {
                 state.renamedQuotes.watchOldOwner(option, lost.getFirst(), effectiveNs);

@@ -130,6 +130,24 @@ public final class OwedTerms implements Section {
         }
     }
 
+    /** An operator confirms the name that a flag gives, and the old one may be another contract's now. */
+    void renamed(int option) {
+        Owed owed = byOption.get(option);
+        if (owed == null) {
+            return;
+        }
+        String name = state.names.instruments().name(option);
+        if (state.doubts.isOnInstrument(option, CAUSE)) {
+            state.doubts.raiseOnInstrument(
+                    option, CAUSE, owed.byActionNs.firstEntry().getValue().detail());
+        }
+        owed.byTrader.forEach((account, reason) -> {
+            if (state.doubts.end(account, CAUSE, reason.input())) {
+                state.doubts.raise(account, reason.withInstrument(name));
+            }
+        });
+    }
+
     /** The option's terms stand as they are. */
     public void end(int option) {
         state.doubts.endOnInstrument(option, CAUSE);
