@@ -5,4 +5,4 @@
 - **Cause.** Terms have no time, and only those from before a split were recognised.
 - **Fix.** `Arrivals` keeps each figure's last change. One that is just what the split makes is converted once, and any other since the split's time is doubted.
 - **Test.** `ActionOrderTest.aNewStrikeThatComesBeforeItsSplitIsConvertedOnce`, `ActionOrderTest.aSeriesThatWasListedAfterTheTimeOfALateSplitIsDoubted`
-- **Cost.** 72 bytes for each instrument.
+- **Cost.** 88 bytes for each instrument.

@@ -38,6 +38,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.UnknownTime;
@@ -425,6 +426,60 @@ class ActionOrderTest {
         desk.tick("X", "100", 20);
 
         assertThat(doubts(desk, "C")).contains(ESTIMATED_FRACTION);
+    }
+
+    @Test
+    void aRefusedDividendThatDiffersInBothDayAndAmountMayBeAnother() {
+        desk.send(dividend(1, "X", "1.04", 40));
+        desk.clock(3 * DAY_S);
+
+        assertThat(desk.send(dividend(2, "X", "1.04", 2 * DAY_S))).isEqualTo(REFUSED);
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(desk.send(dividend(3, "X", "1.048", 2 * DAY_S))).isEqualTo(REFUSED);
+        assertThat(doubts(desk, "A")).containsExactly(DISPUTED_ACTION);
+    }
+
+    @Test
+    void aLateDividendIsSizedByThePriceOfItsOwnShares() {
+        desk.send(call("CALL", "90", "10"));
+        desk.fill("C", "CALL", 10, "10", 10);
+        desk.tick("CALL", "10", 1);
+
+        desk.rig.apply(split(1, 10, 1, 50, 100), dividend(1, "X", "1", 40));
+
+        assertThat(doubts(desk, "C")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"100", "99"})
+    void anEarlierSplitIsBookedAfterWhatMayBeAPlainChangeOfSymbol(String price) {
+        desk.rig.apply(Rows.terms("NEW kind=stock price=" + price), new SymbolChange("X", "NEW"));
+        desk.send(new PriceConfirmation("NEW", "kim", "one company", 100 * SECOND));
+
+        assertThat(desk.send(new Split("actions", 1, "NEW", 2, 1, 50 * SECOND, 100 * SECOND)))
+                .isEqualTo(SAVED);
+
+        assertThat(desk.quantity("A", "NEW")).isEqualTo(2000);
+        assertThat(doubts(desk, "A").contains(LATE_SPLIT)).isEqualTo(!price.equals("100"));
+    }
+
+    @Test
+    void aDividendFromBeforeASplitAndAStatementIsPaidAndFlagged() {
+        desk.rig.apply(split(1, 2, 1, 50, 100), new CutOff("B", 60 * SECOND, true, false));
+
+        assertThat(desk.send(dividend(1, "X", "1", 40))).isEqualTo(SAVED);
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("1000");
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.LATE_DIVIDEND);
+    }
+
+    @Test
+    void aDividendForAfterACashMergerIsRefusedAndFlagsNobody() {
+        desk.send(new Expiry("X", price("101")));
+
+        assertThat(desk.send(dividend(1, "X", "1", 200))).isEqualTo(REFUSED);
+
+        assertThat(doubts(desk, "A")).isEmpty();
     }
 
     /** Each X becomes 0.8 Y at 50 s. */

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
@@ -133,9 +133,9 @@ class DividendTest {
         desk.send(terms("ES kind=future price=5000 multiplier=50 contract_margin=1000"));
         desk.send(Split.now("actions", 9, "X", 1, 10, 150 * SECOND));
         desk.clock(200);
-        desk.send(new CutOff("A", 160 * SECOND, true, false));
+        desk.send(new Expiry("X", desk.listing("X").mark()));
 
-        assertThat(desk.refusal(TWO_AT_100)).contains("X has split since the ex time");
+        assertThat(desk.refusal(TWO_AT_100)).contains("X has been settled");
         assertThat(desk.refusal(new Dividend("actions", 2, "ES", 1, 1))).contains("neither a stock nor a bond");
         assertThat(desk.refusal(new Dividend("actions", 3, "Y", 1, 1))).contains("Y is not defined");
     }

@@ -26,6 +26,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Translated;
@@ -65,6 +66,19 @@ class ForgettingTest {
         // Each call was bought twice at 1 and settled at 3, on 100 shares.
         assertThat(desk.equity("A")).isEqualByComparingTo(BigDecimal.valueOf(30 * CALLS * 2 * 200));
         assertThat(desk.rig.margin("A").incomplete()).isFalse();
+    }
+
+    @Test
+    void aDisputedSettlementStillFlagsItsHoldersOnceTheContractIsForgotten() {
+        define();
+        desk.fill("A", name(0, 0), 1, "1", noon(0));
+        settle();
+        assertThat(desk.send(new Expiry(name(0, 0), price("2.9")))).isEqualTo(Outcome.CONFLICT);
+
+        live(10);
+        desk.restart();
+
+        assertThat(ContractDesk.doubts(desk, "A")).containsExactly(Reason.Cause.FORGOTTEN_IN_DOUBT);
     }
 
     @Test

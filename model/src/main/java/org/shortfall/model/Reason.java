@@ -115,7 +115,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_ON_OLD_SHARES(
                 Flag.INCOMPLETE,
                 true,
-                "this unpaid dividend was booked before an earlier split came: send any difference as cash, and dismiss this");
+                "this unpaid dividend was booked before an earlier split came: send any difference as cash, and dismiss this"),
+        FORGOTTEN_IN_DOUBT(
+                Flag.INCOMPLETE,
+                true,
+                "a contract that it held was in doubt when it was forgotten: reconcile a later statement");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -163,7 +167,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether it depends on what the account held, and so is kept with its holdings. */
         public boolean isNoted() {
-            return this == DIVIDEND_TWICE || this == UNCLEAR_ORDER || this == DIVIDEND_ON_OLD_SHARES;
+            return this == FORGOTTEN_IN_DOUBT
+                    || this == DIVIDEND_TWICE
+                    || this == UNCLEAR_ORDER
+                    || this == DIVIDEND_ON_OLD_SHARES;
         }
 
         /** Whether a {@link Dismissal} can end an account's doubt of this cause. */

@@ -103,6 +103,10 @@ public enum Wording {
             "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),
+    BEFORE_SPLIT_AND_STATEMENT(
+            "it is from before a split and a statement: reconcile those who held it, then confirm it"),
+    BEFORE_JOINING(
+            "it is from before two stocks were joined: if they were two companies, reconcile the holders; then confirm it"),
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),

@@ -102,6 +102,14 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Gives each account that is tied to a doubt one of its own, which outlasts the instrument. */
+    record TiesNoted(Tie tie, NotedDoubt doubt) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.tiedTo(tie).forEach(account -> book.noted().raise(account, doubt));
+        }
+    }
+
     /** A doubt has ended, and the next of its cause will not concern the same accounts. */
     record Untied(Tie tie) implements BookEffect {
         @Override

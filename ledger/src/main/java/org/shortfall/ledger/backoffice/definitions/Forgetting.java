@@ -2,10 +2,12 @@ package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.BitSet;
 import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentsNamed;
 import org.shortfall.model.Limits;
@@ -19,6 +21,7 @@ record Forgetting(Sections state, Effects effects) {
     /** Returns the latest time at which any of them changed an account. */
     long forget(BitSet ids) {
         ids.stream().forEach(state.prices.lapses::end);
+        ids.stream().forEach(this::keepFlagging);
         effects.forgotten(ids);
         state.delivered.forget(ids);
         long latestNs = Math.max(state.recentFills.forget(ids), state.postings.forget(ids));
@@ -42,6 +45,16 @@ record Forgetting(Sections state, Effects effects) {
         state.suspense.forEachInput(input -> InstrumentsNamed.by(input).forEach(names::intern));
         // Cap the time at the present, or a fill misdated in the future would rule out every statement until that date.
         return Math.min(latestNs, state.postings.presentNs());
+    }
+
+    /** The cash that a doubted contract was settled for is no surer for its being forgotten. */
+    private void keepFlagging(int id) {
+        state.doubts.onInstruments.of(id).stream()
+                .map(Reason::cause)
+                .filter(Reason.Cause::canTie)
+                .forEach(cause -> effects.toHolders(new BookEffect.TiesNoted(
+                        new Tie(id, cause),
+                        state.statedActions.doubt(Reason.Cause.FORGOTTEN_IN_DOUBT, id, state.calendar.bodyNs()))));
     }
 
     /**

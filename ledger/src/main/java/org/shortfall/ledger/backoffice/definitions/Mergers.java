@@ -25,12 +25,14 @@ record Mergers(Sections state) {
         long arrivedNs = statedNs == 0 ? state.arrivals.nowNs() : statedNs;
         Conversion ratio = ratioOf(target, arrivedNs);
         long mergedNs = statedNs == 0 && ratio != null ? ratio.effectiveNs() : arrivedNs;
-        state.arrivals.merged(survivor, mergedNs);
-        if (survivor == buyer) {
-            state.arrivals.boughtWithItsOptions(target);
-        }
         long one = state.adjustments.marketMark(target);
         long other = state.adjustments.marketMark(buyer);
+        if (survivor == buyer) {
+            state.arrivals.merged(survivor, mergedNs);
+            state.arrivals.boughtWithItsOptions(target);
+        } else if (one != 0 && other != 0 && one != other) {
+            state.arrivals.joined(survivor, mergedNs);
+        }
         Conversion buyersSplit = state.adjustments.of(buyer).latestConversion();
         if (ratio == null
                 && one != 0

@@ -119,9 +119,17 @@ public final class DividendPayer {
         return Objects.requireNonNull(dividends.find(id)).instrument();
     }
 
-    /** Whether it is another copy of a dividend that the instrument has. */
+    /** Whether it is another copy of a dividend that the instrument has. One that differs in both day and amount may not be. */
     public boolean hasTwin(Dividend dividend, int id) {
-        return dividend.amount() > 0 ? ofRepeat(dividend, id) != null : dividends.twinOf(id, dividend) != null;
+        if (dividends.twinOf(id, dividend) != null) {
+            return true;
+        }
+        return dividend.amount() > 0
+                && ofRepeat(dividend, id) != null
+                && Stream.of(id, state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs()))
+                        .flatMap(payer -> dividends.near(payer, dividend.exTimeNs(), TWINS_APART_NS))
+                        .anyMatch(other -> other.amount() == dividend.amount()
+                                || Math.abs(other.exTimeNs() - dividend.exTimeNs()) < Dividends.SHORTEST_DAY_NS);
     }
 
     private String symbolOf(Dividend dividend) {
@@ -139,10 +147,7 @@ public final class DividendPayer {
                 || state.names.instruments().isOfBoughtStock(dividend.instrument())) {
             return dividend.instrument() + " has been in a merger";
         }
-        // A statement's break may have been the dividend, and an account that opened after the split has no old shares.
-        return hasSplitSince(id, exTimeNs) && state.cutOffs.coversAny(exTimeNs)
-                ? dividend.instrument() + " has split since the ex time, and some account has had a statement"
-                : null;
+        return null;
     }
 
     private boolean hasSplitSince(int id, long timeNs) {
@@ -329,6 +334,11 @@ public final class DividendPayer {
         state.recentFills.since(exTimeNs, paying).stream()
                 .filter(fill -> fill.timeNs() <= lastOldNs)
                 .forEach(fill -> takeBackOn(fill, payment, pasts));
+        // A statement's break may have been the dividend, and an account that opened after the split has no old shares.
+        if (state.cutOffs.coversAny(exTimeNs)) {
+            state.doubts.raiseOnAllWhoHaveHeld(
+                    entry.instrument(), Reason.Cause.LATE_DIVIDEND, Phrase.of(Wording.BEFORE_SPLIT_AND_STATEMENT));
+        }
     }
 
     private void takeBackOn(RecentFills.Trade fill, DividendPayment payment, ClosedPasts pasts) {
@@ -389,8 +399,11 @@ public final class DividendPayer {
 
     private void doubtPriceAndOptions(Entry entry) {
         Dividend dividend = entry.dividend();
-        boolean isLarge = Math.abs(dividend.amount())
-                > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE;
+        SplitHistory splits = state.adjustments.of(entry.instrument()).splits();
+        long price = splits != null && isInAnyOrder() && hasSplitSince(entry.instrument(), dividend.exTimeNs())
+                ? splits.price(splits.eraAt(dividend.exTimeNs()))
+                : state.adjustments.marketMark(entry.instrument());
+        boolean isLarge = Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
         if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
             state.unadjusted.doubtAllOn(

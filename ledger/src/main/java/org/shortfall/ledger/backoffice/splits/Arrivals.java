@@ -38,7 +38,9 @@ public final class Arrivals implements Section {
     /** One more than the id of the stock that an option was on until a merger. */
     private static final int FORMER_STOCK = 9;
 
-    private final LongRows rows = new LongRows(FORMER_STOCK + 1);
+    private static final int JOINED_NS = 10;
+
+    private final LongRows rows = new LongRows(JOINED_NS + 1);
     private final Sections state;
 
     public Arrivals(Sections state) {
@@ -94,6 +96,18 @@ public final class Arrivals implements Section {
 
     public void merged(int survivor, long timeNs) {
         rows.set(survivor, MERGED_NS, Math.max(timeNs, rows.get(survivor, MERGED_NS)));
+    }
+
+    /** Two stocks that have had no action have become one, at different marks. They may always have been one company. */
+    public void joined(int survivor, long timeNs) {
+        rows.set(survivor, JOINED_NS, Math.max(timeNs, rows.get(survivor, JOINED_NS)));
+    }
+
+    /** A split or a dividend of this time has been booked on all the stock's shares. */
+    void booked(int stock, long timeNs) {
+        if (timeNs < rows.get(stock, JOINED_NS)) {
+            state.doubts.raiseOnAllWhoHaveHeld(stock, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.BEFORE_JOINING));
+        }
     }
 
     public void absorbed(int target, long timeNs) {

@@ -70,6 +70,11 @@ public final class Disputes implements Section {
             return verdict;
         } else if (verdict.outcome() == Outcome.SAVED) {
             booked(id, input);
+            if (input instanceof Split split) {
+                state.arrivals.booked(id, split.effectiveNs());
+            } else if (input instanceof Dividend dividend) {
+                state.arrivals.booked(id, dividend.exTimeNs());
+            }
         } else if (verdict.outcome() == Outcome.CONFLICT) {
             int other = state.names.instruments().survivor(ofEarlierCopy(input, id));
             raise(id, input, other != Names.UNKNOWN);
@@ -131,12 +136,16 @@ public final class Disputes implements Section {
         };
     }
 
-    /** Whether the action is booked under another identity, or the lack of it flags the holders already. */
+    /** Whether the action is booked under another identity, or is for after the instrument ended, or the lack of it flags the holders already. */
     private boolean isAllowedFor(Input input, int id) {
         return switch (input) {
             case Split split -> state.splits.hasTwin(split, id);
-            case Dividend dividend -> state.payer.hasTwin(dividend, id);
-            case OptionAdjustment _ -> state.doubts.isOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
+            case Dividend dividend ->
+                state.payer.hasTwin(dividend, id)
+                        || (state.adjustments.isSettled(id) && !state.arrivals.maySettleAfter(id, dividend.exTimeNs()));
+            case OptionAdjustment row ->
+                state.unadjusted.expiredBefore(id, row.effectiveNs())
+                        || state.doubts.isOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
             default -> false;
         };
     }

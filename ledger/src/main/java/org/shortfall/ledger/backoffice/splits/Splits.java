@@ -64,7 +64,7 @@ public final class Splits {
         Split split = sent.of(symbolOf(sent));
         Split earlier = calendar.find(split);
         if (state.propagation.isTaking()) {
-            return takeCarried(split, earlier);
+            return takeCarried(split, sent.instrument(), earlier);
         }
         if (earlier != null) {
             return split.repeats(earlier) ? Verdict.DUPLICATE : Verdict.CONFLICT;
@@ -123,7 +123,7 @@ public final class Splits {
     }
 
     /** Nothing of this shard's own stops a split that the deciding shard has accepted. */
-    private Verdict takeCarried(Split split, @Nullable Split earlier) {
+    private Verdict takeCarried(Split split, String sentName, @Nullable Split earlier) {
         int stock = state.names.instruments().id(split.instrument());
         String refusal = refusalOfStock(split.instrument(), stock);
         if (refusal != null) {
@@ -135,7 +135,9 @@ public final class Splits {
         if (earlier != null) {
             reach(stock, split.isImmediate() ? earlier.effectiveNs() : 0);
             return Verdict.DUPLICATE;
-        } else if (state.arrivals.hasMergedSince(stock, split.effectiveNs())) {
+        } else if (state.arrivals.hasMergedSince(stock, split.effectiveNs())
+                || (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                        && state.names.instruments().wasMergedAway(sentName, instruments::isListed))) {
             return Verdict.refused(afterMerger(split));
         }
         int source = state.names.sources().intern(split.source());
