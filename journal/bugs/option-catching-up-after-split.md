@@ -5,3 +5,4 @@
 - **Cause.** A conversion dropped the trusted quote. The old mark was then paired with the stock's present price, so the move before the split explained nothing.
 - **Fix.** The trusted quote and its underlying's price are converted, unless a price in the new terms has come first.
 - **Test.** `OrderPropertyCasesTest.anOptionMayCatchUpWithItsStockAfterASplit`
+- **The first fix caused a false flag of its own**, once in 10,000 seeds: it read a special dividend as a fall of the stock. The cut in the strike is now taken from the trusted price too (`aSpecialDividendThatLowersTheStrikeIsNoMoveOfTheStock`).

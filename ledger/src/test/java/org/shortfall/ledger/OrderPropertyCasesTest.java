@@ -20,6 +20,7 @@ import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Delivery;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
@@ -119,6 +120,22 @@ class OrderPropertyCasesTest {
 
         desk.tick("C", "20", 202);
         assertThat(doubts(desk, "A")).containsExactly(SUSPECT_MARK);
+    }
+
+    @Test
+    void aSpecialDividendThatLowersTheStrikeIsNoMoveOfTheStock() {
+        save(call("D", "140", "4"));
+        desk.fill("A", "D", 4, "4", 5);
+        desk.tick("X", "130", 101);
+        desk.clock(160);
+        save(
+                new Dividend("actions", 1, "X", price("12"), 150 * SECOND),
+                new OptionAdjustment("D", null, price("128"), null, null, 150 * SECOND, 160 * SECOND));
+        desk.clock(300);
+
+        desk.tick("D", "13", 301);
+
+        assertThat(doubts(desk, "A")).isEmpty();
     }
 
     private void save(Input... inputs) {

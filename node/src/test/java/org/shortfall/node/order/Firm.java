@@ -11,7 +11,7 @@ import org.shortfall.node.order.Model.Kind;
 
 /** The instruments and accounts that the week starts with. */
 final class Firm {
-    /** Two in each shard. */
+    /** The first is in shard 1, and the others are in shard 2, to which actions are carried. */
     static final List<String> ACCOUNTS = List.of("ASH", "BAY", "ELM", "OAK");
 
     static final List<String> STOCKS = List.of("AAA", "BBB", "CCC", "EEE");

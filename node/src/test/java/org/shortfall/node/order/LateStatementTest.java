@@ -83,6 +83,18 @@ class LateStatementTest {
     }
 
     @Test
+    void itMayLackTheDividendOfSharesFromAnExercise() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(TUESDAY + " delivery to ASH"),
+                        opening("AAA-C1"),
+                        new Event.Exercise(TUESDAY, "ASH", "AAA-C1", 100),
+                        new Event.Dividend(WEDNESDAY, "AAA", 10, 30),
+                        statement(THURSDAY)));
+    }
+
+    @Test
     void aLateSplitShowsThatCashWasADividendsPayment() {
         Week week = late(
                 List.of(THURSDAY + " payment to ASH", TUESDAY + " split"),

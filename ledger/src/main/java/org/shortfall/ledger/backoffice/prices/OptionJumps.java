@@ -204,10 +204,12 @@ public final class OptionJumps {
         OptionQuote trusted = isKept ? table.latest(id) : null;
         convert.run();
         if (trusted != null) {
+            // A special dividend takes as much from the strike as from the stock, which is no move.
+            long strikeCut = conversion.ratio().price(conversion.before().strike()) - instruments.get(id).terms().strike();
             table.start(
                     id,
                     conversion.ratio().price(trusted.mark()),
-                    conversion.ratio().price(trusted.delivered()),
+                    conversion.ratio().price(trusted.delivered()) - strikeCut,
                     SuspectMarks.periodAt(state.calendar.nowNs()));
         }
     }

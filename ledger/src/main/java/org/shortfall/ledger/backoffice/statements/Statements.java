@@ -20,6 +20,7 @@ import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -108,6 +109,11 @@ public final class Statements {
         Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
+        } else if (waiting != null && waiting.input() instanceof Delivery delivery && state.suspense.isHeldByCutOff(waiting)) {
+            int option = state.names.instruments().idAt(delivery.option(), delivery.timeNs());
+            if (state.instruments.isListed(option) && state.instruments.isOption(option)) {
+                state.statedActions.dismissed(account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
+            }
         }
         Verdict verdict = others.apply(dismissal);
         if (!verdict.holds() || !state.history.isKept() || !state.accounts.isDefined(account)) {
