@@ -18,16 +18,17 @@ import java.util.Map;
  * fail. Take it out with its fix.
  */
 record KnownFailure(String bug, String shapes, Week example) {
-    static final List<KnownFailure> ALL = List.of(new KnownFailure(
-            "a dividend's payment is loaded as cash after an amendment has changed the dividend's amount",
-            "WRONG.* dividend.* payment.* amendment.*",
-            late(
-                    List.of(WEDNESDAY + When.HOUR + " payment to ASH"),
-                    opening("BBB"),
-                    purchase(TUESDAY, "AAA", 100),
-                    new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
-                    new Event.Payment(WEDNESDAY + When.HOUR, WEDNESDAY),
-                    new Event.Amendment(THURSDAY, TUESDAY, 50, 1, false))),
+    static final List<KnownFailure> ALL = List.of(
+            new KnownFailure(
+                    "a dividend's payment is loaded as cash after an amendment has changed the dividend's amount",
+                    "WRONG.* dividend.* payment.* amendment.*",
+                    late(
+                            List.of(WEDNESDAY + When.HOUR + " payment to ASH"),
+                            opening("BBB"),
+                            purchase(TUESDAY, "AAA", 100),
+                            new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
+                            new Event.Payment(WEDNESDAY + When.HOUR, WEDNESDAY),
+                            new Event.Amendment(THURSDAY, TUESDAY, 50, 1, false))),
             new KnownFailure(
                     "a deposit that happens to be a dividend's amount, gross or net of tax, is flagged",
                     "NOISY.* dividend cash",
@@ -41,13 +42,14 @@ record KnownFailure(String bug, String shapes, Week example) {
                     "shares whose trade is never reported miss a dividend that the statement which books them still lacks",
                     "WRONG account\\(late\\) statement dividend statement",
                     late(
-                            List.of(),
-                            opening("BBB"),
-                            new Event.Trade(TUESDAY, "ASH", "", "AAA", 100, 0, Event.Route.STATEMENT),
-                            statement(WEDNESDAY),
-                            new Event.Dividend(THURSDAY, "AAA", 10, 30),
-                            statement(FRIDAY))
-                            .withDelivery(Map.of(MONDAY_NIGHT + " account", List.of(WEDNESDAY + When.HOUR)), List.of())),
+                                    List.of(),
+                                    opening("BBB"),
+                                    new Event.Trade(TUESDAY, "ASH", "", "AAA", 100, 0, Event.Route.STATEMENT),
+                                    statement(WEDNESDAY),
+                                    new Event.Dividend(THURSDAY, "AAA", 10, 30),
+                                    statement(FRIDAY))
+                            .withDelivery(
+                                    Map.of(MONDAY_NIGHT + " account", List.of(WEDNESDAY + When.HOUR)), List.of())),
             new KnownFailure(
                     "a split and then a dividend both come after the statement, which pays the dividend on the old shares",
                     "WRONG split\\(late\\) dividend\\(late\\) statement",

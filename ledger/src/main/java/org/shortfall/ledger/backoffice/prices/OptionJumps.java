@@ -205,7 +205,8 @@ public final class OptionJumps {
         convert.run();
         if (trusted != null) {
             // A special dividend takes as much from the strike as from the stock, which is no move.
-            long strikeCut = conversion.ratio().price(conversion.before().strike()) - instruments.get(id).terms().strike();
+            long strikeCut = conversion.ratio().price(conversion.before().strike())
+                    - instruments.get(id).terms().strike();
             table.start(
                     id,
                     conversion.ratio().price(trusted.mark()),

@@ -109,10 +109,13 @@ public final class Statements {
         Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
-        } else if (waiting != null && waiting.input() instanceof Delivery delivery && state.suspense.isHeldByCutOff(waiting)) {
+        } else if (waiting != null
+                && waiting.input() instanceof Delivery delivery
+                && state.suspense.isHeldByCutOff(waiting)) {
             int option = state.names.instruments().idAt(delivery.option(), delivery.timeNs());
             if (state.instruments.isListed(option) && state.instruments.isOption(option)) {
-                state.statedActions.dismissed(account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
+                state.statedActions.dismissed(
+                        account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
             }
         }
         Verdict verdict = others.apply(dismissal);
