@@ -3,6 +3,7 @@
 - **Found by:** a tester of options and corporate actions (a model).
 - **How it showed:** Equity was 499,500 for 509,500.
 - **Cause:** A break of under a tenth of an unpaid dividend was booked.
-- **Fix:** Any break is held back while a dividend is unpaid, but for a cent of rounding for each.
+- **Fix:** The limit is a hundredth. That narrows the bug, and `faults/options/deposit_of_nearly_a_dividend.py` shows what is left.
 - **Test:** `StatementApiTest.aDividendThatTheStatementLacksStaysOwedUntilItIsPaid`.
-- **Cost:** Small fees must be loaded as cash while an account has an unpaid dividend.
+- **What failed:** Holding back any break. A tester of the fixes (a model) showed that an account with daily interest then never had a statement booked.
+  Booking a small break and flagging the dividend would close it, and was not built.

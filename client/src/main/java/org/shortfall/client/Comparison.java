@@ -96,6 +96,9 @@ final class Comparison {
         for (Line line : stated.positions()) {
             Article article = articles.apply(line.instrument());
             if (article.cashPerUnit() != null) {
+                if (!withCash) {
+                    throw refusal("holds the currency " + article.name() + ", which is cash: give its balances too");
+                }
                 BigDecimal units =
                         line.quantity().multiply(article.cashPerUnit().toBigDecimal());
                 statedCash.merge(article.name(), units, BigDecimal::add);
@@ -231,10 +234,8 @@ final class Comparison {
                 .toList());
         Match match = unpaid.match(List.of(change, change.subtract(amended)), roundingOf(stated));
         if (match == null) {
-            // A break is the net of all differences, so one of any size may have a dividend in it.
-            heldBack |= amended.signum() != 0
-                    || partlyAmended.contains(currency)
-                    || !unpaid.all().isEmpty();
+            heldBack |= amended.signum() != 0 || partlyAmended.contains(currency) || unpaid.mayExplainPartOf(change);
+            unpaid.all().forEach(each -> paidDividends.add(each.accrual()));
         } else {
             match.paid().forEach(each -> paidDividends.add(each.accrual()));
             change = match.rest();

@@ -67,4 +67,14 @@ record UnpaidDividends(List<Accrued> all) {
         }
         return null;
     }
+
+    /**
+     * Whether a break may be a dividend netted with other differences. One of under a hundredth of each is taken for interest or a
+     * fee: an account that has those every day would otherwise never have a statement booked.
+     */
+    boolean mayExplainPartOf(BigDecimal change) {
+        return all.stream()
+                .anyMatch(each ->
+                        change.abs().movePointRight(2).compareTo(each.amount().abs()) >= 0);
+    }
 }

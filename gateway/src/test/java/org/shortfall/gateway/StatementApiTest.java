@@ -300,13 +300,12 @@ class StatementApiTest {
         assertThat(reconcileDividends(45, "-45950")).hasSize(1);
         assertThat(cashOfDividends()).isEqualTo(owed);
 
-        // Nor with a break that is tiny, as it may be a deposit of nearly the dividend.
-        assertThat(reconcileDividends(42, "-45751")).hasSize(1);
+        // Nor with a break that is small, as it may be a deposit of nearly the dividend.
+        assertThat(reconcileDividends(42, "-45790")).hasSize(1);
         assertThat(cashOfDividends()).isEqualTo(owed);
 
-        // The custodian may round each payment.
-        assertThat(reconcileDividends(40, "-45750.01")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo("-45750.01");
+        assertThat(reconcileDividends(40, "-45751")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo("-45751");
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
 
         // Once it is paid, a break of its size is a break like any other.
@@ -342,6 +341,15 @@ class StatementApiTest {
         post("reconcile/apply", statement.formatted(hoursAgo(1)));
         assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.62");
         assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("dividend_twice");
+    }
+
+    @Test
+    void aCurrencyAmongPositionsNeedsTheBalances() throws Exception {
+        post("instruments", "[{'instrument':'CHF','kind':'fx','price':'1.1'}]");
+        post("accounts", "[{'account':'SWISS'}]");
+
+        cluster.post("a1", "/v1/reconcile", "{'positions':[{'account':'SWISS','instrument':'CHF','quantity':5}]}")
+                .isError(400, "which is cash");
     }
 
     @Test
