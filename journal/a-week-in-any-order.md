@@ -14,7 +14,7 @@ It ran on 7 January 2027 with `-Dorder.seeds=10000`, in 3 min 19 s (12 CPU minut
 | Different, with an input of their own refused | 1,598 |
 | **Wrong, with no excuse** | **5** |
 
-Four more seeds raised a flag in the manual's order. So **the property does not hold for all 10,000**. The test passed only because those nine runs shrink to the five shapes in `KnownFailure`:
+Four more seeds raised a flag in the manual's order. So **the property does not hold for all 10,000**. The test passed only because those nine runs shrink to five shapes, which were then in `KnownFailure`:
 
 | Runs | What fails | Why it is open |
 |---|---|---|
@@ -22,7 +22,7 @@ Four more seeds raised a flag in the manual's order. So **the property does not 
 | 2 | A dividend's payment, loaded as cash, counts twice if an amendment has changed the dividend | [Not tried](bugs/payment-of-an-amended-dividend.md) |
 | 1 | Shares whose trade is never reported miss a dividend that the statement which books them still lacks | Nothing says when they were bought. A statement after the pay date books it |
 | 1 | A split and then a dividend come after a statement that has the split, and the dividend is paid on the old shares | Found in the last run but one. Not tried |
-| 1 | Opening positions that come after a merger miss a dividend that came after its ratio | The same. Its cause is not known: it needs another account with a later cut-off |
+| 1 | Opening positions that come after a merger miss a dividend that came after its ratio | Its example stopped failing with a later fix of late actions, so it is off the list. The 10,000 seeds were not run again |
 
 The test's first version failed in about one run in twenty. Its finds are in [bugs/](bugs).
 

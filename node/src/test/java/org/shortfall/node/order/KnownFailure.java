@@ -58,16 +58,7 @@ record KnownFailure(String bug, String shapes, Week example) {
                             opening("AAA"),
                             new Event.Split(TUESDAY, "AAA", 2, 1),
                             new Event.Dividend(WEDNESDAY, "AAA", 10, 30),
-                            statement(THURSDAY))),
-            new KnownFailure(
-                    "opening positions that come after a merger miss a dividend that came after its ratio",
-                    "WRONG positions\\(late\\) dividend\\(late\\) split merger\\(late\\)",
-                    late(
-                            List.of(TUESDAY + " dividend", THURSDAY + " merger", MONDAY_NIGHT + " positions"),
-                            new Event.Opening(MONDAY_NIGHT, "ELM", 1000, 0, Map.of("CCC", 100)),
-                            new Event.Dividend(TUESDAY, "CCC", 10, 0),
-                            new Event.Opening(WEDNESDAY, "OAK", 1000, 0, Map.of()),
-                            new Event.StockMerger(THURSDAY, "CCC", "BBB"))));
+                            statement(THURSDAY))));
 
     static boolean includes(String shape) {
         return ALL.stream().anyMatch(known -> shape.matches(known.shapes));
