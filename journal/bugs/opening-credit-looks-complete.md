@@ -1,8 +1,10 @@
-# An account that opened with a credit looked complete before its positions
+# An account that opens with a credit looks complete before its positions
+
+This is open.
 
 - **Found by:** a tester of options and corporate actions (a model).
-- **How it showed:** Equity was 510,000 for 10,000.
-- **Cause:** Only a debit was flagged.
-- **Fix:** A credit that comes with a cut-off is too.
-- **Test:** `MayBeStatedTest.aCreditAwaitsItsPositions`.
-- **Cost:** An account that really holds only cash is flagged until its first statement, fill or position of 0. Ending that with the load of any positions would hide a second file.
+- **How it showed:** Between the loads of accounts and positions, equity was 510,000 for 10,000.
+- **Cause:** Only a debit is flagged. A credit may be the proceeds of short sales.
+- **Tried, and undone:** Flagging a credit that comes with a cut-off. Every account that really holds only cash was then flagged after a take-over, until an operator
+  dealt with it. Two scripts of other bugs met that flag in their plain set-up. Ending it with the load of any positions would hide a second file.
+- **Test:** `faults/options/opening_credit_looks_complete.py`, which is expected to fail. `MayBeStatedTest.anAccountOfCashAloneIsNotFlagged` holds the other side.

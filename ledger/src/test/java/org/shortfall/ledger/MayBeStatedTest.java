@@ -12,7 +12,6 @@ import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.BUST_AFTER_STATEMENT;
 import static org.shortfall.model.Reason.Cause.DIVIDEND_TWICE;
-import static org.shortfall.model.Reason.Cause.HALF_LOADED;
 import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
@@ -303,13 +302,9 @@ class MayBeStatedTest {
     }
 
     @Test
-    void aCreditAwaitsItsPositions() {
-        desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 7000), account("NEW", 7000));
+    void anAccountOfCashAloneIsNotFlagged() {
+        desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 7000));
         desk.restart();
-        assertThat(causes("B")).containsExactly(HALF_LOADED);
-        assertThat(causes("NEW")).isEmpty();
-
-        desk.send(new OpeningPosition("B", "", "X", -100));
         assertThat(causes("B")).isEmpty();
     }
 

@@ -46,7 +46,6 @@ public enum Wording {
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
-    OPENED_WITH_CREDIT("it opened with cash alone; if it holds nothing, reconcile it or dismiss this"),
     REBOOKED_IN_STATEMENT(
             "its statement had a trade that was dismissed, and may or may not allow for a bust or correction: reconcile a later one"),
     DATED_AHEAD("a trade or cash movement is dated ahead of the clock, so its true time is not known"),

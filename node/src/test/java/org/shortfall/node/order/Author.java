@@ -94,7 +94,7 @@ final class Author {
         });
         Map<String, BigDecimal> cash = balances(account);
         send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
-        // The manual says that an account of cash alone gets a position of 0.
+        // An account of cash alone gets a position of 0, as some statements list it.
         List<Row> rows = positions(account).isEmpty()
                 ? List.of(Row.of("positions", "account", account, "instrument", Firm.UNTRADED, "quantity", 0))
                 : positions(account);

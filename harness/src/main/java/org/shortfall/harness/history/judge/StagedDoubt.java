@@ -99,11 +99,9 @@ public final class StagedDoubt {
     public List<Input> opening() {
         List<Input> inputs = new ArrayList<>(List.of(terms(name, Instrument.MANUAL_FEED)));
         for (Party party : parties) {
-            inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
-            // An outage can hold the opening up until after the time that its fills are given. Before the cash, a
-            // cut-off
-            // would flag the account until its positions come.
+            // An outage can hold the opening up until after the time that its fills are given.
             inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
+            inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
         }
         for (Party party : parties) {
             inputs.add(new OpeningPosition(party.account, "", name, Quantity.of(1), PRICE));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
@@ -16,20 +15,15 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
-import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
  * Accounts that have had no position, fill or statement yet. An opening debit is a loan against positions, so one of
- * these that owes cash is more likely half loaded than short, however long the next file takes to come. A credit
- * that comes from a statement, as its cut-off shows, may be the proceeds of short sales.
+ * these that owes cash is more likely half loaded than short, however long the next file takes to come.
  */
 public final class NewAccounts implements Section {
     private static final StoredReason DEBIT_ALONE =
             StoredReason.of(Reason.Cause.HALF_LOADED).withDetail(Wording.OPENED_WITH_DEBIT);
-    private static final StoredReason CREDIT_ALONE = StoredReason.of(Reason.Cause.HALF_LOADED)
-            .withInput(Phrase.of(Wording.OPENING))
-            .withDetail(Wording.OPENED_WITH_CREDIT);
 
     /**
      * @param dollars each amount at the rate of its own time
@@ -64,11 +58,6 @@ public final class NewAccounts implements Section {
         state.accounts.cleared.revoke(account);
         accounts.set(account);
         set(account, new Cash(cash, cash.signum() < 0));
-        if (cash.signum() > 0
-                && state.cutOffs.of(account).tradesNs() != 0
-                && state.versions.has(RuleChange.ONE_CUT_OFF_FOR_AN_OPENING)) {
-            state.doubts.raise(account, CREDIT_ALONE);
-        }
     }
 
     public void paid(int account, int currency, BigDecimal amount) {
@@ -85,7 +74,6 @@ public final class NewAccounts implements Section {
     public void stopWaiting(int account) {
         if (accounts.get(account)) {
             set(account, NONE);
-            state.doubts.end(account, CREDIT_ALONE.cause(), CREDIT_ALONE.input());
             accounts.clear(account);
             cashByAccount.remove(account);
         }
