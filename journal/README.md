@@ -111,14 +111,22 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 [bugs/](bugs) has a file for each bug: who found it, its cause, its fix and its test.
 
+- [a-week-in-any-order.md](a-week-in-any-order.md): A broker's week in any order.
+- [actions-in-any-order.md](actions-in-any-order.md): Corporate actions in any order.
+- [any-venue.md](any-venue.md): A venue that loses, resends, renumbers and moves.
+- [bent-checks.md](bent-checks.md): Checks that were bent.
 - [callers-memory.md](callers-memory.md): One budget for callers' memory.
+- [checked-tests.md](checked-tests.md): Changed tests, checked.
 - [disputes.md](disputes.md): Comparing states, and settling a dispute.
+- [eras.md](eras.md): Eras: what tells a recovered journal from the lost one.
 - [final-outcomes.md](final-outcomes.md): Every row gets a final outcome.
 - [number-exchange.md](number-exchange.md): Shards exchange their numbers.
 - [one-envelope.md](one-envelope.md): One envelope for every reply.
 - [one-gate-for-marks.md](one-gate-for-marks.md): Every mark is judged and dated.
 - [options-at-the-marks.md](options-at-the-marks.md): Options at the epoch's marks.
+- [owed-terms.md](owed-terms.md): Owed terms, and judging a delivery again.
 - [session-progress.md](session-progress.md): A drop copy's progress lives in the journal.
 - [stated-limits-of-clients.md](stated-limits-of-clients.md): Limits of the clients that the promises state.
+- [what-a-statement-may-include.md](what-a-statement-may-include.md): What a statement may include.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.

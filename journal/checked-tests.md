@@ -46,6 +46,13 @@ It is not marked as expected to fail, as it usually passes.
 | `BookedOnceTest`, `StockMergerTest`, `LocalIndexTest`, `BadTickTest`, `BrokerExportsTest`, `DoubtsApiTest`, `HungArchiveTest`, `PropagationTest`, `ReadTest`, `SubmitTest` | An exact assertion follows the new rule |
 | The simulator's `Trader`, and the sequencer's `Checker` | A refusal for room, or a loss, is excused only in new runs that fill heaps or destroy two sites |
 
+## Changed since, and not checked by another
+
+- `StepAsideTest.anIdleLeaderThatIsShortOfRoomTakesASnapshot`, restored above, failed later: four entries came in the second that should have none. Its shard was never idle, as each new subscription
+  adds entries, and it had passed by the luck of its seed. Its subscribers now stay put. Its assertions are the same.
+- New rules for corporate actions, statements and prices changed `DividendTest`, `StockMergerTest`, `PropagationTest`, `BookedOnceTest`, `StatementApiTest`, `OpeningsTest`, `BookerTest`, and the plain models of `RandomJournalTest`.
+- The models of [a week in any order](a-week-in-any-order.md) and of [any venue](any-venue.md) were narrowed after failures, as those pages say.
+
 ## The testers' checker
 
 The checker of recorded histories had 13 changes for this release. Eleven leave it as strict or stricter, by a reading of each; its author's run of 31 spoiled records notices all.

@@ -214,6 +214,7 @@ class StepAsideTest {
             s.simulation.await("the fills", () -> venue.answeredFills() == 3_200_000);
             haltPrices(s);
             s.simulation.traders.forEach(trader -> trader.trading = false);
+            s.simulation.subscribers.forEach(subscriber -> subscriber.roams = false);
             s.run(5000);
             assertThat(s.counter(s.a, "snapshots")).isZero();
             long entries = s.counter(s.a, "entries");

@@ -18,6 +18,9 @@ final class Subscriber {
     final Set<String> inShortfall = new TreeSet<>();
     List<Machine> sites;
 
+    /** Whether it now and then subscribes anew, which adds entries to the journal. */
+    boolean roams = true;
+
     private final Timeline timeline;
     private final Judge judge;
     private final long loadedPosition;
@@ -32,7 +35,7 @@ final class Subscriber {
         this.judge = judge;
         loadedPosition = judge.newestPosition();
         timeline.every(20 * MS, 60 * MS, () -> {
-            if (timeline.nowNs() - heardAtNs > 200 * MS || timeline.chance(0.05)) {
+            if (timeline.nowNs() - heardAtNs > 200 * MS || (roams && timeline.chance(0.05))) {
                 connect();
             }
         });

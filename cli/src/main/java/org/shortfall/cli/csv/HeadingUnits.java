@@ -16,7 +16,10 @@ final class HeadingUnits {
 
     private static final List<String> MONEY = List.of("price", "amount", "cash", "plus", "minus");
     private static final Pattern SCALE =
-            Pattern.compile("(?i)000|thousands|[mb]illions|(?<=\\P{L})(?:k|m|mm|mn|bn)(?!\\p{L})");
+            Pattern.compile("(?i:000|thousand|[mb]illion|(?<=\\P{L})(?:k|m|mm|mn|bn)(?!\\p{L}))"
+                    + "|\\p{Lu}{3}(?:k|m|mm|mn|bn)(?!\\p{L})|(?<!\\p{L})[km]\\p{Lu}{3}");
+    private static final Pattern NAMED_CURRENCY = Pattern.compile(
+            "(?i)(?<!\\p{L})(?:yen|yuan|pounds?|sterling|pence|cents|euros?|francs?|rupees?|pesos?)(?!\\p{L})");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}$]+|(?<=\\p{Ll})(?=\\p{Lu}{3})");
 
     /** These are currencies only in capitals. */
@@ -36,21 +39,27 @@ final class HeadingUnits {
                 throw new InvalidInputException("column '" + heading + "' is scaled: give its figures in full");
             }
             if (MONEY.contains(column)) {
+                if (NAMED_CURRENCY.matcher(heading).find()) {
+                    throw unclear(heading);
+                }
                 for (String unit : unitsIn(heading)) {
                     CurrencyMark mark = CurrencyMark.in(unit);
                     if (mark == null
                             || mark.codes().size() > 1
                             || currency.filter(other -> !mark.codes().contains(other))
                                     .isPresent()) {
-                        throw new InvalidInputException(
-                                "column '" + heading
-                                        + "' leaves the currency unclear: take it out of the heading, and give each row its own");
+                        throw unclear(heading);
                     }
                     currency = Optional.of(mark.codes().getFirst());
                 }
             }
         }
         return currency;
+    }
+
+    private static InvalidInputException unclear(String heading) {
+        return new InvalidInputException("column '" + heading
+                + "' leaves the currency unclear: take it out of the heading, and give each row its own");
     }
 
     /** Its words that are currencies, or else its signs. */

@@ -194,6 +194,10 @@ class UnclearFilesTest {
             Amount bn       | is scaled
             Amount ($k)     | is scaled
             Amount EUR/USD  | unclear
+            Amount (yen)    | unclear
+            Amount (EURm)   | is scaled
+            Amount (kEUR)   | is scaled
+            Amount (EUR million) | is scaled
             """)
     void aHeadingsUnitCountsHoweverItIsWritten(String heading, String expected) {
         String read;
