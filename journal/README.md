@@ -125,6 +125,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [one-gate-for-marks.md](one-gate-for-marks.md): Every mark is judged and dated.
 - [options-at-the-marks.md](options-at-the-marks.md): Options at the epoch's marks.
 - [owed-terms.md](owed-terms.md): Owed terms, and judging a delivery again.
+- [recorded-histories.md](recorded-histories.md): Recorded histories under faults.
 - [session-progress.md](session-progress.md): A drop copy's progress lives in the journal.
 - [stated-limits-of-clients.md](stated-limits-of-clients.md): Limits of the clients that the promises state.
 - [what-a-statement-may-include.md](what-a-statement-may-include.md): What a statement may include.

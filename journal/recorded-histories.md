@@ -1,0 +1,35 @@
+# Recorded histories under faults
+
+Testers (models) who wrote none of the code recorded what clients sent and got back while nodes failed under load, and checked the record against the promises.
+Their recorder was written for 0.4.0, and is not part of the project.
+
+| Build | Checker | Seed and faults | Exit | Cause |
+|---|---|---|---|---|
+| `089befef` | Unchanged | 101, default | 1 | The checker had the old rules |
+| | Adapted | 102, quick | 1 | The checker. The record passes its final version |
+| | | 103, default; 104 and 106, quick | 1 | [A false flag for a late copy](bugs/late-copy-flags-closed-source.md), since mended |
+| | | 105, default | 0 | |
+| With that mended, and most later fixes | Adapted | 201, default | 0 | Only five faults ran, on an overloaded machine |
+| | | 202, quick; 203, default | 1 | The checker still demanded that flag. In 202 it also took a split and a dividend of one instant in the order of their sending, where the shard splits first. The manual does not state that rule |
+
+With those two rules corrected, the records of 202 and 203 broke nothing else. No run lost or doubled an acknowledged input.
+
+## How the checker was adapted
+
+[Another model checked these](checked-tests.md#the-testers-checker). Change 8 is now out of date for a copy of a saved input.
+
+| # | File | Change | Reason | Why it is as strict |
+|---|---|---|---|---|
+| 1 | record.py | The futures are defined with `max_move` 2 | A settlement further from the mark than `max_move` is now refused. Five were, which also broke the model's window of terms and the final figures | The same prices, negative ones too, must still be `saved` and modelled |
+| 2 | rig.py, check.py, check_more.py | The checks of an account's own reasons leave out `gap NAME` (`own_flags`) | A gap now flags every account | See 3. A gap excuses no wrong figure: the holders' check of splits and dividends is excused only by a flag of their own |
+| 3 | check_fix.py | `check_gaps` judges the gaps of **every** answer of every account, and requires all accounts of a shard to show the same gaps at a position | The same | The same windows and bounds, over more answers. New: a gap that misses an account fails |
+| 4 | check_fix.py | `gap SENDER` is due in the old windows of `gap SENDER` or those of `gap SENDER@NODE` (which still need that node's ResendRequest) | A session has one gap now | The union of what was allowed. `SENDER@NODE` now fails |
+| 5 | check_fix.py | An answer that lacks a report of over 5 s ago needs a gap **of its own source**, or a flag of its own. The excuse for an account with no trade yet is gone | Otherwise any other session's gap would pass it | Stricter |
+| 6 | check_fix.py | At the end every account, not only the source's, must have `gap GONE`, and no other gap | As 2 | Stricter |
+| 7 | record.py, check_more.py | After the cold start `gap GONE` is dismissed and one more export is taken. Subscribers run until then, and are compared with both that export and `live` (up to its position) | With every account flagged at the end, "the stream ends on the export's flags" would hold trivially | Restores that check, and adds the dismissal |
+| 8 | record.py, check.py, workloads.py | A numbered input that is refused for a closed source must flag its account `rejected_report`. The writer then dismisses that, and a later resend must raise nothing. A resent text identity, which the shard still knows, must raise nothing | New flag (docs/identity.md, "What a shard refuses") | The flag is in the model, required and not just allowed. Without the dismissals it would fill an answer's ten reasons and hide the others |
+| 9 | workloads.py | The same for the clerks' executions that are refused for their date, unless the cut-off covers them | The same | Exact counts, as before |
+| 10 | check.py | B13 (one price for an epoch) compares figures, `overridden` and own flags, but not gaps | A Logout ends a gap between two epochs, and now shows on the clock accounts (seed 102: 1 of 17,403) | Gaps are compared by position, in 3 and in "one value for a tag" |
+| 11 | workloads.py | A stock's dividends differ by 0.0055 | Near twins are now refused: 48 of 53 were, silently emptying that workload | Restores the coverage (37 of 37 taken) |
+| 12 | mixed.py | `scenarios` rows have `underlying_price` | All 32 were refused without it | Restores the coverage |
+| 13 | corrupt.py | Follows the renamed checks. "Another source's flag" becomes "a gap misses one account". New: "a refused trade flags nobody" | | |
