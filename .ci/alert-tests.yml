@@ -71,3 +71,15 @@ tests:
       - expr: count(ALERTS{alertname="ShortfallArchiveStuck",alertstate="firing"})
         eval_time: 90s
         exp_samples: [{labels: '{}', value: 1}]
+  - name: An incomplete account alerts, although its doubt is of a kind that is routine with no holder
+    interval: 5s
+    input_series:
+      - {series: 'shortfall_open_doubts{job="shortfall",instance="a1",shard="1"}', values: '0x40'}
+      - {series: 'shortfall_accounts_in_doubt{job="shortfall",instance="a1",shard="1"}', values: '1x20 0x20'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ShortfallDoubtsOpen",alertstate="firing"})
+        eval_time: 90s
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count(ALERTS{alertname="ShortfallDoubtsOpen",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []

@@ -120,7 +120,7 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from its peers'."
       - alert: ShortfallDoubtsOpen
-        expr: max by (job, shard) (shortfall_open_doubts) > 0
+        expr: max by (job, shard) (shortfall_open_doubts > 0 or shortfall_accounts_in_doubt > 0)
         for: 1m
         labels: {severity: critical}
         annotations:

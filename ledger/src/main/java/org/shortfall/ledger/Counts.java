@@ -11,5 +11,6 @@ public record Counts(
         long identityBytes,
         int suspended,
         int inShortfall,
+        int incomplete,
         int doubts,
         boolean isUnpricedHeld) {}

@@ -36,6 +36,7 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         int capacity;
         int size;
         int inShortfall;
+        int incomplete;
         List<Reason> staleMarksInUse = List.of();
         long feedsInUse;
     }
@@ -82,6 +83,11 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
             }
 
             @Override
+            public void incomplete(int accounts) {
+                part.incomplete += accounts;
+            }
+
+            @Override
             public void feedsInUse(long feeds) {
                 part.feedsInUse |= feeds;
             }
@@ -91,6 +97,10 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
     /** The accounts that were found only because of their flags. */
     Findings flagged() {
         return new Findings(names, tag, order, flaggedParts, flaggedParts);
+    }
+
+    int incomplete() {
+        return Arrays.stream(parts).mapToInt(part -> part.incomplete).sum();
     }
 
     long feedsInUse() {

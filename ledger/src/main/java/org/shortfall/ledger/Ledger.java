@@ -543,6 +543,7 @@ public final class Ledger {
                 sections.identities.sizeBytes(),
                 sections.suspense.size(),
                 stream.inShortfall(),
+                stream.incomplete(),
                 sections.doubts.incompleteCount(),
                 stream.isUnpricedHeld())));
     }

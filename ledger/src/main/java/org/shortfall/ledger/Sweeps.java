@@ -44,6 +44,7 @@ final class Sweeps {
     private long knownAfterEpoch;
     private long lastEpoch;
     private int inShortfall;
+    private int incomplete;
     private List<Reason> staleMarksInUse = List.of();
     private volatile int unswept;
 
@@ -62,6 +63,11 @@ final class Sweeps {
 
     int inShortfall() {
         return inShortfall;
+    }
+
+    /** How many accounts were incomplete at the last epoch, for whatever cause. */
+    int incomplete() {
+        return incomplete;
     }
 
     /** An account that a sweep found in shortfall has left the shard. */
@@ -144,6 +150,7 @@ final class Sweeps {
     private void deliver(Tag tag, Findings crossed) {
         int entered = crossed.inShortfall();
         inShortfall += entered - (crossed.size() - entered);
+        incomplete = crossed.incomplete();
         boolean isBaseline = knownAfterEpoch == NOT_KNOWN;
         Crossings crossings =
                 isBaseline ? new Crossings(tag, List.of(), List.of()) : new Crossings(tag, crossed, crossed.flagged());

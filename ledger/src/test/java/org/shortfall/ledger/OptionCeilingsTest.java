@@ -128,6 +128,23 @@ class OptionCeilingsTest {
     }
 
     @Test
+    void aRoutineDoubtIsCountedWhileItFlagsAnAccount() {
+        market.open("portfolio", "OPT=1");
+        quote("0.5");
+        market.waitHours(1);
+        quote("0");
+        assertThat(countsAtNextEpoch().incomplete()).isZero();
+
+        market.open("portfolio", "OPT=-1");
+        Counts counts = countsAtNextEpoch();
+        assertThat(counts.doubts()).isZero();
+        assertThat(counts.incomplete()).isOne();
+
+        quote("0.5");
+        assertThat(countsAtNextEpoch().incomplete()).isZero();
+    }
+
+    @Test
     void versionThreeDoubtsAMarkThatVersionTwoLetPass() {
         market = new PortfolioDesk(Version.V2, "2027-02-19", STOCK, PUT);
         quote("200");
@@ -135,6 +152,11 @@ class OptionCeilingsTest {
         assertThat(causes("A")).isEmpty();
         market.desk.rig.apply(new Activation(Version.V3));
         assertThat(causes("A")).containsExactly(SUSPECT_MARK);
+    }
+
+    private Counts countsAtNextEpoch() {
+        market.desk.rig.apply(Epoch.of(++market.nowS * SECOND, new Marks.Builder(0).build()));
+        return market.desk.rig.await(market.desk.rig.ledger::counts);
     }
 
     private PriceConfirmation confirmation() {

@@ -168,6 +168,7 @@ public final class StatusReport {
             gauges.put("accounts", (long) counts.accounts());
             gauges.put("instruments", (long) counts.instruments());
             gauges.put("accounts_in_shortfall", (long) counts.inShortfall());
+            gauges.put("accounts_in_doubt", (long) counts.incomplete());
             gauges.put("suspended_inputs", (long) counts.suspended());
             gauges.put("open_doubts", (long) counts.doubts());
             gauges.put("unpriced_instrument_held", counts.isUnpricedHeld() ? 1L : 0L);
@@ -216,7 +217,7 @@ public final class StatusReport {
     }
 
     private Counts noCounts() {
-        return new Counts(new Tag(settings.shard(), 0, 0), 0, 0, 0, 0, 0, 0, 0, false);
+        return new Counts(new Tag(settings.shard(), 0, 0), 0, 0, 0, 0, 0, 0, 0, 0, false);
     }
 
     private NodeStatus.Peer describe(Status.Peer peer, Status core) {
