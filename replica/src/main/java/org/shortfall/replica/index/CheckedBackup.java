@@ -32,7 +32,7 @@ public record CheckedBackup(Tag end, long missingOriginals) {
             LocalIndex index = new LocalIndex(disk, problem -> {
                 throw new DamagedFileException("The node's fill index is damaged: " + problem);
             });
-            index.files.all().forEach(IndexFile::verify);
+            index.files.all().forEach(file -> file.copy().verify());
             index.require(needs.atTheStart());
             missing = index.gaps().stream().mapToLong(Span::size).sum();
         }

@@ -1,9 +1,12 @@
 package org.shortfall.replica.index;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.identity.OriginalCursor;
@@ -27,7 +30,7 @@ final class IndexFile {
         this.format = format;
         try (DiskFile file = disk.open(format.name())) {
             sizeBytes = file.size();
-            bounds = Bounds.read(new ByteReader(format.read(file, sizeBytes, IndexFormat.BOUNDS)));
+            bounds = Bounds.read(new ByteReader(format.read(file::read, sizeBytes, IndexFormat.BOUNDS)));
         }
     }
 
@@ -45,31 +48,68 @@ final class IndexFile {
 
     /** Fills in those originals that are still null and that this file has. Returns how many. */
     int find(List<Lookup> lookups, @Nullable Original[] originals) {
-        int first = nextCandidate(lookups, originals, 0);
-        if (first == originals.length) {
+        if (nextCandidate(lookups, originals, 0) == originals.length) {
             return 0;
         }
-        int found = 0;
         try (DiskFile file = disk.open(format.name())) {
-            Map<Integer, List<Row>> buckets = new HashMap<>();
-            for (int i = first; i < originals.length; i = nextCandidate(lookups, originals, i + 1)) {
-                Lookup lookup = lookups.get(i);
-                List<Row> rows = buckets.computeIfAbsent(
-                        format.bucketOf(lookup.source(), lookup.sequence()),
-                        bucket -> decode(format.read(file, sizeBytes, bucket)));
-                originals[i] = search(rows, lookup);
-                found += originals[i] == null ? 0 : 1;
-            }
+            return find(file::read, lookups, originals);
         }
-        return found;
     }
 
-    void verify() {
+    /** Reads the whole file at once, which a slow disk does far sooner than it reads thousands of buckets. */
+    Copy copy() {
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(sizeBytes));
         try (DiskFile file = disk.open(format.name())) {
+            file.read(0, bytes);
+        }
+        return new Copy(bytes.flip());
+    }
+
+    /** The file's bytes, in memory. */
+    final class Copy {
+        private final ByteBuffer bytes;
+
+        private Copy(ByteBuffer bytes) {
+            this.bytes = bytes;
+        }
+
+        boolean isOf(IndexFile file) {
+            return IndexFile.this.equals(file);
+        }
+
+        /** Null for each that the file lacks. */
+        List<@Nullable Original> find(List<Lookup> lookups) {
+            @Nullable Original[] originals = new Original[lookups.size()];
+            IndexFile.this.find(this::read, lookups, originals);
+            return Arrays.asList(originals);
+        }
+
+        void verify() {
             for (int part = 0; part < format.parts(); part++) {
-                format.read(file, sizeBytes, part);
+                format.read(this::read, sizeBytes, part);
             }
         }
+
+        private void read(long offset, ByteBuffer into) {
+            int from = (int) Math.min(offset, bytes.limit());
+            into.put(bytes.slice(from, Math.min(into.remaining(), bytes.limit() - from)));
+        }
+    }
+
+    private int find(BiConsumer<Long, ByteBuffer> file, List<Lookup> lookups, @Nullable Original[] originals) {
+        int found = 0;
+        Map<Integer, List<Row>> buckets = new HashMap<>();
+        for (int i = nextCandidate(lookups, originals, 0);
+                i < originals.length;
+                i = nextCandidate(lookups, originals, i + 1)) {
+            Lookup lookup = lookups.get(i);
+            List<Row> rows = buckets.computeIfAbsent(
+                    format.bucketOf(lookup.source(), lookup.sequence()),
+                    bucket -> decode(format.read(file, sizeBytes, bucket)));
+            originals[i] = search(rows, lookup);
+            found += originals[i] == null ? 0 : 1;
+        }
+        return found;
     }
 
     private int nextCandidate(List<Lookup> lookups, @Nullable Original[] originals, int from) {

@@ -3,6 +3,7 @@ package org.shortfall.replica.index;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -37,8 +38,13 @@ final class IndexFiles {
     }
 
     boolean oneContains(Span span) {
-        var below = byFrom.floorEntry(span.from());
-        return below != null && below.getValue().span().contains(span);
+        return containing(span).isPresent();
+    }
+
+    Optional<IndexFile> containing(Span span) {
+        return Optional.ofNullable(byFrom.floorEntry(span.from()))
+                .map(Map.Entry::getValue)
+                .filter(file -> file.span().contains(span));
     }
 
     PendingFile create(IndexFormat format) {

@@ -5,6 +5,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -14,7 +15,6 @@ import org.shortfall.ledger.identity.Span;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.storage.DamagedFileException;
-import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.PendingFile;
 
 /**
@@ -107,17 +107,17 @@ record IndexFormat(Span span, long writtenTo) {
     }
 
     /** A part's content, once its checksum has matched. */
-    byte[] read(DiskFile file, long fileBytes, int part) {
+    byte[] read(BiConsumer<Long, ByteBuffer> file, long fileBytes, int part) {
         long offsetsAt = fileBytes - offsetsBytes();
         ByteBuffer ends = ByteBuffer.allocate(2 * Integer.BYTES);
-        file.read(Math.max(0, offsetsAt) + (long) part * Integer.BYTES, ends);
+        file.accept(Math.max(0, offsetsAt) + (long) part * Integer.BYTES, ends);
         int start = ends.getInt(0);
         long length = (long) ends.getInt(Integer.BYTES) - start - Integer.BYTES;
         if (start < 0 || length < 0 || start + length + Integer.BYTES > offsetsAt) {
             throw damaged(part);
         }
         ByteBuffer stored = ByteBuffer.allocate((int) length + Integer.BYTES);
-        file.read(start, stored);
+        file.accept((long) start, stored);
         ByteReader in = new ByteReader(stored.array());
         byte[] content = in.raw(length);
         if (in.i32() != checksum(part, content, 0, content.length)) {

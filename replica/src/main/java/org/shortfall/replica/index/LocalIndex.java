@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ public final class LocalIndex implements OriginalSink {
     private Span required = Span.NONE;
     private @Nullable IndexFile lastUseful;
 
+    /** The file whose blocks a replay is giving again. */
+    private IndexFile.@Nullable Copy replayed;
+
     public LocalIndex(Disk disk, Consumer<String> log) {
         files = new IndexFiles(disk, log);
     }
@@ -47,12 +51,14 @@ public final class LocalIndex implements OriginalSink {
         if (newestSpan().contains(block.span())) {
             return;
         }
-        if (files.oneContains(block.span())) {
-            if (agreesWith(block)) {
+        Optional<IndexFile> holder = files.containing(block.span());
+        if (holder.isPresent()) {
+            if (files.read(holder.get(), file -> agree(file, block)).orElse(false)) {
                 return;
             }
             files.cutAt(block.span().from());
         }
+        replayed = null;
         if (newest == null) {
             newest = OriginalTable.ofCopies(ORIGINALS_PER_FILE);
         }
@@ -123,17 +129,19 @@ public final class LocalIndex implements OriginalSink {
     }
 
     /**
-     * Whether a sample of the block's originals matches the index. It does not if the shard was restored from a backup
+     * Whether a sample of the block's originals matches the file. It does not if the shard was restored from a backup
      * and the index still holds fills from after that backup.
      */
-    private boolean agreesWith(OriginalBlock block) {
+    private boolean agree(IndexFile file, OriginalBlock block) {
+        IndexFile.Copy copy = replayed != null && replayed.isOf(file) ? replayed : file.copy();
+        replayed = block.span().to() < file.span().to() ? copy : null;
         List<Integer> rows = IntStream.iterate(OriginalBlock.ROWS - 1, row -> row > 0, row -> row - ROWS_PER_SAMPLE)
                 .boxed()
                 .toList();
         List<Lookup> lookups = rows.stream()
                 .map(row -> new Lookup(block.source(row), block.sequence(row), block.span()))
                 .toList();
-        return find(lookups).equals(rows.stream().map(block::original).toList());
+        return copy.find(lookups).equals(rows.stream().map(block::original).toList());
     }
 
     private static Original notFound(Lookup lookup, List<Span> gaps) {

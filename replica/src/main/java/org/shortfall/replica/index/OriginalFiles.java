@@ -27,7 +27,7 @@ record OriginalFiles(LocalIndex local) implements FileKind {
         }
         for (IndexFile file : overlapping(gap)) {
             Optional<String> checked = local.files.read(file, sound -> {
-                sound.verify();
+                sound.copy().verify();
                 return sound.format().name();
             });
             if (checked.isPresent()) {

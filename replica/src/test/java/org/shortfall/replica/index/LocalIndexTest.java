@@ -5,6 +5,8 @@ import static org.shortfall.ledger.identity.OriginalBlock.ROWS;
 import static org.shortfall.replica.index.LocalIndex.ORIGINALS_PER_FILE;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.shortfall.ledger.identity.Numbering;
 import org.shortfall.ledger.identity.Span;
 import org.shortfall.protocol.Original;
+import org.shortfall.storage.Disk;
+import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.FileDisk;
 
 class LocalIndexTest {
@@ -91,6 +95,33 @@ class LocalIndexTest {
         assertThat(files()).containsExactly("originals-20480-24576");
         assertThat(index.gaps()).isEmpty();
         assertThat(find(index, new Span(5 * ROWS, 6 * ROWS), 7 * ROWS)).containsExactly(Original.Missing.ELSEWHERE);
+    }
+
+    @Test
+    void aReplayReadsEachFileOnceSoThatASlowDiskDoesNotHoldUpAStart() {
+        LocalIndex index = open();
+        add(index, 0, ORIGINALS_PER_FILE + 64 * ROWS);
+        index.save();
+        int[] reads = {0};
+        Disk disk = FileDisk.open(folder);
+        Disk counting = proxy(Disk.class, (_, call, arguments) -> {
+            Object result = call.invoke(disk, arguments);
+            return result instanceof DiskFile file
+                    ? proxy(DiskFile.class, (_, method, values) -> {
+                        reads[0] += method.getName().equals("read") ? 1 : 0;
+                        return method.invoke(file, values);
+                    })
+                    : result;
+        });
+        index = new LocalIndex(counting, log::add);
+        reads[0] = 0;
+        add(index, 0, ORIGINALS_PER_FILE + 64 * ROWS);
+        assertThat(reads[0]).isEqualTo(files().size()).isEqualTo(2);
+        assertThat(index.newestSpan()).isEqualTo(Span.NONE);
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     @Test
