@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.prices.PeerMessage.Disputed;
 import org.shortfall.prices.PeerMessage.Outdated;
 import org.shortfall.protocol.Marks;
@@ -12,6 +11,7 @@ import org.shortfall.protocol.Marks;
 /**
  * A site that has missed ticks may get another price than the journal's for the same time. That is a later correction,
  * or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
+ * If one objects, the feed may still have gone back to that price, so only a copy that agrees with the journal vouches for it.
  * journal/bugs/first-image-undoes-correction.md has the reasons.
  */
 final class Disputes {
@@ -20,27 +20,31 @@ final class Disputes {
     /** A peer that has not answered in this time is taken to be dark. */
     private static final long PATIENCE_NS = 6 * BETWEEN_ASKINGS_NS;
 
-    /** @param outdated the instruments whose ticks some peer takes for old */
+    /** @param outdated the instruments whose ticks some site takes for old */
     record Dispute(Disputed question, long sinceNs, BitSet unheard, BitSet outdated) {}
 
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
+    private final MentionTracker mentions;
     private final List<Dispute> open = new ArrayList<>();
     private long nextNumber;
     private long askedAtNs;
 
-    Disputes(PriceDesk.Options options, PriceDesk.Output output) {
+    Disputes(PriceDesk.Options options, PriceDesk.Output output, MentionTracker mentions) {
+        this.mentions = mentions;
         this.options = options;
         this.output = output;
         // An answer to this node's last process must not fit a question of this one.
         nextNumber = options.bootId();
     }
 
-    void raise(String feed, Marks ticks, long nowNs) {
+    /** @param outdated those that this site takes for old itself */
+    void raise(String feed, Marks ticks, BitSet outdated, long nowNs) {
         BitSet peers = new BitSet();
         peers.set(0, options.members());
         peers.clear(options.self());
-        open.add(new Dispute(new Disputed(nextNumber++, feed, ticks), nowNs, peers, new BitSet()));
+        open.add(new Dispute(new Disputed(nextNumber++, feed, ticks), nowNs, peers, outdated));
+        mentions.contest(feed, outdated);
         ask(open.getLast(), nowNs);
     }
 
@@ -50,25 +54,12 @@ final class Disputes {
                 && open.stream().anyMatch(each -> each.question.feed().equals(feed));
     }
 
-    /** A dead copy knows only what it has seen. A live one would also have had a correction that came since. */
-    void answer(int peer, Disputed question, @Nullable LocalFeed feed, long nowNs) {
-        Marks ticks = question.ticks();
-        BitSet outdated = new BitSet();
-        for (int row = 0; feed != null && row < ticks.size(); row++) {
-            int id = ticks.instrument(row);
-            if (feed.latest.hasReplaced(id, ticks.price(row), ticks.timeNs(row))
-                    || (feed.isLive(nowNs) && feed.latest.mayHaveMissed(id, ticks.price(row), ticks.timeNs(row)))) {
-                outdated.set(id);
-            }
-        }
-        output.send(peer, new Outdated(question.number(), outdated).encode());
-    }
-
     void heard(int peer, Outdated answer) {
         for (Dispute each : open) {
             if (each.question.number() == answer.number()) {
                 each.unheard.clear(peer);
                 each.outdated.or(answer.instruments());
+                mentions.contest(each.question.feed(), answer.instruments());
             }
         }
     }

@@ -13,6 +13,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Limits;
 import org.shortfall.prices.HeldTicks.Held;
+import org.shortfall.prices.PeerMessage.Disputed;
 import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -172,19 +173,70 @@ final class FeedIntake {
             if (meetsTheJournal
                     && price == latest.price(id)
                     && price != table.journaledPrice(id)
-                    && table.isJournaled(id, price, timesNs[row])) {
+                    && table.isJournaled(id, price, timesNs[row])
+                    && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs))) {
                 disputedRows.put(id, row);
             }
         }
         if (!disputedRows.isEmpty()) {
             Marks.Builder disputed = new Marks.Builder(disputedRows.size());
-            disputedRows.forEach((id, row) -> disputed.add(id, ticks.price(row), ticks.timeNs(row)));
-            disputes.raise(message.feed(), disputed.build(), nowNs);
+            BitSet outdated = new BitSet();
+            disputedRows.forEach((id, row) -> {
+                disputed.add(id, ticks.price(row), ticks.timeNs(row));
+                outdated.set(id, table.hasReplaced(id, ticks.price(row), ticks.timeNs(row)));
+            });
+            disputes.raise(message.feed(), disputed.build(), outdated, nowNs);
         }
         return ticks.withTimes(timesNs);
     }
 
-    /** Passes on, as corrections, the disputed ticks that no peer takes for old. */
+    /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */
+    private boolean mayBeOfItsOwnFeed(int id, String sender, long sourceNs) {
+        String own = catalogue.assignments.name(catalogue.assignments.feedOf(id));
+        LocalFeed copy = feeds.get(own);
+        return !own.equals(sender)
+                && !own.equals(Instrument.MANUAL_FEED)
+                && (copy == null || !copy.latest.knows(id) || copy.latest.timeNs(id) >= sourceNs);
+    }
+
+    /**
+     * The instruments of a peer's question whose ticks this site takes for old. A dead copy knows only what it has seen.
+     * A live one would also have had a correction that came since.
+     */
+    BitSet outdatedAmong(Disputed question, long nowNs) {
+        LocalFeed feed = feeds.getOrDefault(question.feed(), new LocalFeed());
+        Marks ticks = question.ticks();
+        BitSet outdated = new BitSet();
+        for (int row = 0; row < ticks.size(); row++) {
+            int id = ticks.instrument(row);
+            long price = ticks.price(row);
+            long sourceNs = ticks.timeNs(row);
+            boolean hasLostToAnotherFeed = feed.latest.has(id, price, sourceNs)
+                    && isOutranked(feed, id)
+                    && hasAFeedTheJournals(id)
+                    && !disputes.isOpenOn(question.feed());
+            outdated.set(
+                    id,
+                    hasLostToAnotherFeed
+                            || table.hasReplaced(id, price, sourceNs)
+                            || feed.latest.hasReplaced(id, price, sourceNs)
+                            || (feed.isLive(nowNs) && feed.latest.mayHaveMissed(id, price, sourceNs)));
+        }
+        return outdated;
+    }
+
+    /** Whether the journal has another price for the time of this copy's latest tick, and that price wins. */
+    private boolean isOutranked(LocalFeed feed, int id) {
+        return feed.latest.isCorrectedBy(id, table.journaledPrice(id), table.journaledTimeNs(id))
+                && table.isJournaled(id, feed.latest.price(id), feed.latest.timeNs(id));
+    }
+
+    private boolean hasAFeedTheJournals(int id) {
+        return feeds.values().stream()
+                .anyMatch(feed -> feed.latest.has(id, table.journaledPrice(id), table.journaledTimeNs(id)));
+    }
+
+    /** Passes on, as corrections, the disputed ticks that no site takes for old. */
     void settleDisputes(long nowNs) {
         for (Disputes.Dispute dispute : disputes.takeSettled(nowNs)) {
             LocalFeed feed = feeds.get(dispute.question().feed());
@@ -203,6 +255,10 @@ final class FeedIntake {
                 }
             }
         }
+        mentions.endContests((name, id) -> {
+            LocalFeed feed = feeds.get(name);
+            return feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id);
+        });
     }
 
     /**

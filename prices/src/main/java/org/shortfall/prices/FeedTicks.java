@@ -2,21 +2,15 @@ package org.shortfall.prices;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Corrections;
 
 /** What one feed last said of each instrument at this site, by which a correction is told from the tick that it corrects. */
 final class FeedTicks {
     private static final long NO_TIME = Long.MIN_VALUE;
-    private static final int MOST_REPLACED = 16;
-
-    /** The prices that the feed gave for one time and then took back, oldest first. */
-    private record Replaced(long firstNs, LongArrayList prices) {}
 
     private final Corrections corrections = new Corrections();
-    private final Int2ObjectHashMap<Replaced> replaced = new Int2ObjectHashMap<>();
+    private final TakenBack takenBack = new TakenBack();
 
     /** The journal had these instruments' latest ticks before this copy knew of them, so it has not seen what led to them. */
     private final BitSet joinedLate = new BitSet();
@@ -49,7 +43,7 @@ final class FeedTicks {
         long timeNs = lastNs == NO_TIME ? sourceNs : corrections.date(id, price, sourceNs, price(id), lastNs);
         if (lastNs == NO_TIME || Tick.supersedes(timeNs, price, lastNs, price(id))) {
             if (lastNs != NO_TIME && Corrections.mayDate(lastNs, timeNs)) {
-                noteReplaced(id, price(id), lastNs);
+                takenBack.add(id, price(id), lastNs);
             } else if (joinedLate.get(id)) {
                 joinedLate.clear(id);
             }
@@ -58,11 +52,19 @@ final class FeedTicks {
         return timeNs;
     }
 
-    /** Whether this is another price for the time of the latest tick, however either was dated. */
+    /** Whether this is another price for the time of the latest tick. */
     boolean isCorrectedBy(int id, long price, long timeNs) {
-        return knows(id)
-                && price != price(id)
-                && Corrections.mayDate(Math.min(timeNs, timeNs(id)), Math.max(timeNs, timeNs(id)));
+        return isAt(id, timeNs) && price != price(id);
+    }
+
+    /** Whether this is the latest tick. */
+    boolean has(int id, long price, long timeNs) {
+        return isAt(id, timeNs) && price == price(id);
+    }
+
+    /** Whether the latest tick is of this time, however either was dated. */
+    private boolean isAt(int id, long timeNs) {
+        return knows(id) && Corrections.mayDate(Math.min(timeNs, timeNs(id)), Math.max(timeNs, timeNs(id)));
     }
 
     /** Goes on from the journal's tick, which is of this source time. */
@@ -74,34 +76,16 @@ final class FeedTicks {
 
     /** Whether this copy has seen the feed take this tick back. */
     boolean hasReplaced(int id, long price, long sourceNs) {
-        Replaced before = replaced.get(id);
-        return hasAnother(id, price, sourceNs)
-                && before != null
-                && Corrections.mayDate(before.firstNs, timeNs(id))
-                && before.prices.containsLong(price);
+        return hasAnother(id, price, sourceNs) && takenBack.has(id, price, timeNs(id));
     }
 
     /** Whether this copy has another price for that time, and came too late to have seen this one before it. */
     boolean mayHaveMissed(int id, long price, long sourceNs) {
-        Replaced before = replaced.get(id);
-        long firstNs = before != null && Corrections.mayDate(before.firstNs, timeNs(id)) ? before.firstNs : timeNs(id);
-        return hasAnother(id, price, sourceNs) && (joinedLate.get(id) || firstNs > sourceNs);
+        return hasAnother(id, price, sourceNs) && (joinedLate.get(id) || takenBack.firstNs(id, timeNs(id)) > sourceNs);
     }
 
     private boolean hasAnother(int id, long price, long sourceNs) {
         return Corrections.mayDate(sourceNs, timeNs(id)) && price(id) != price;
-    }
-
-    private void noteReplaced(int id, long price, long timeNs) {
-        Replaced before = replaced.get(id);
-        if (before == null || !Corrections.mayDate(before.firstNs, timeNs)) {
-            before = new Replaced(timeNs, new LongArrayList());
-            replaced.put(id, before);
-        }
-        if (before.prices.size() == MOST_REPLACED) {
-            before.prices.removeAt(0);
-        }
-        before.prices.addLong(price);
     }
 
     private void set(int id, long price, long timeNs) {

@@ -3,6 +3,7 @@ package org.shortfall.prices;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
 
@@ -34,6 +35,9 @@ final class MarkTable {
     final BitSet uncut = new BitSet();
 
     final ReplacedMarks replaced = new ReplacedMarks();
+
+    /** By epochs. A price that the ledger has lowered for a dividend is still the feed's. */
+    private final TakenBack takenBack = new TakenBack();
 
     // Room for the ticks that are looked up together.
     private final int[] dueRows = new int[AT_ONCE];
@@ -73,6 +77,14 @@ final class MarkTable {
 
     long journaledTimeNs(int id) {
         return cells[at(id) + JOURNALED_TIME];
+    }
+
+    /** Whether this replica has seen the journal have this tick, and then another price for its time. */
+    boolean hasReplaced(int id, long price, long sourceNs) {
+        return at(id) < cells.length
+                && Corrections.mayDate(sourceNs, journaledTimeNs(id))
+                && price != journaledPrice(id)
+                && takenBack.has(id, price, journaledTimeNs(id));
     }
 
     boolean isJournaled(int id) {
@@ -133,7 +145,12 @@ final class MarkTable {
             if (row % AT_ONCE == 0) {
                 fetch(marks, row);
             }
-            setJournaled(marks.instrument(row), marks.price(row), marks.timeNs(row));
+            int id = marks.instrument(row);
+            if (Corrections.mayDate(journaledTimeNs(id), marks.timeNs(row))
+                    && !isJournaled(id, marks.price(row), marks.timeNs(row))) {
+                takenBack.add(id, journaledPrice(id), journaledTimeNs(id));
+            }
+            setJournaled(id, marks.price(row), marks.timeNs(row));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Mentions;
@@ -26,6 +27,9 @@ final class MentionTracker {
     private final Map<String, BitSet> byPeers = new HashMap<>();
     /** By feed and instrument, the time of a tick that was refused, until the feed has sent a good one since. */
     private final Map<String, Map<Integer, Long>> refusedNs = new HashMap<>();
+
+    /** By feed, where this site's copy has another price than the journal's for the same time, and may be right. */
+    private final Map<String, BitSet> contestedByFeed = new HashMap<>();
 
     private final BitSet everNamed = new BitSet();
     private final BitSet unreported = new BitSet();
@@ -93,6 +97,24 @@ final class MentionTracker {
         routineByFeed.computeIfAbsent(feed, _ -> new BitSet()).clear(id);
     }
 
+    /** Until the contest ends, this site's copy of the feed does not vouch for the instrument, although it names it. */
+    void contest(String feed, BitSet ids) {
+        contestedByFeed.computeIfAbsent(feed, _ -> new BitSet()).or(ids);
+        changed |= !ids.isEmpty();
+    }
+
+    void endContests(BiPredicate<String, Integer> isOver) {
+        contestedByFeed.forEach((feed, ids) -> {
+            for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+                if (isOver.test(feed, id)) {
+                    ids.clear(id);
+                    changed = true;
+                }
+            }
+        });
+        contestedByFeed.values().removeIf(BitSet::isEmpty);
+    }
+
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
     void heard(Mentions mentions) {
         BitSet named = byPeers.computeIfAbsent(mentions.feed(), _ -> new BitSet());
@@ -102,7 +124,7 @@ final class MentionTracker {
     /** The feed's instruments that the journal takes for named, and that this site has not heard it name. */
     BitSet omitted(String feed, int bit) {
         BitSet omitted = catalogue.assignments.membersOf(bit);
-        omitted.andNot(namedBy(feed));
+        omitted.andNot(vouchedBy(feed));
         omitted.andNot(awaited);
         omitted.andNot(settled);
         return omitted;
@@ -180,6 +202,16 @@ final class MentionTracker {
         return byFeed.computeIfAbsent(feed, _ -> new BitSet());
     }
 
+    private BitSet vouchedBy(String feed) {
+        BitSet contested = contestedByFeed.get(feed);
+        if (contested == null) {
+            return namedBy(feed);
+        }
+        BitSet vouched = (BitSet) namedBy(feed).clone();
+        vouched.andNot(contested);
+        return vouched;
+    }
+
     private void note(BitSet named, int id) {
         if (!named.get(id)) {
             named.set(id);
@@ -198,7 +230,7 @@ final class MentionTracker {
             catalogue.feeds().forEach((name, feed) -> {
                 unreported.or(catalogue.assignments.among(byPeers.getOrDefault(name, new BitSet()), feed));
                 if ((mutedFeeds & 1L << feed) == 0) {
-                    unreported.or(catalogue.assignments.among(namedBy(name), feed));
+                    unreported.or(catalogue.assignments.among(vouchedBy(name), feed));
                 }
             });
             unreported.and(awaited);

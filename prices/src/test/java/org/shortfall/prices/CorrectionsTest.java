@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 
@@ -137,6 +139,86 @@ class CorrectionsTest {
             assertThat(shard.site(A).ageMs(0)).isLessThan(250);
         }
         assertThat(mark()).isEqualTo(prices[prices.length - 1]);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, false", "110, false", "90, true", "110, true"})
+    void aSecondFeedsImageUndoesNoCorrection(long price, boolean isConflatedAway) {
+        if (isConflatedAway) {
+            send(A, false, false, tick(100, 0));
+            send(C, false, false, tick(100, 0));
+        } else {
+            tickAt(100, A, C);
+        }
+        tickAt(price, A, C);
+        backupImage(100, A, C);
+        restart(C, tick(price, 0));
+        backupImage(100, C);
+        assertThat(mark()).isEqualTo(price);
+        assertThat(shard.site(C).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 100", "100, 90"})
+    void theHigherOfTwoFeedsPricesOutlastsEachRestart(long own, long backup) {
+        backupImage(backup, A, C);
+        send(A, false, false, tick(own, 0));
+        tickAt(own, C);
+        long before = mark();
+        for (int site : new int[] {C, A}) {
+            restart(site, tick(own, 0));
+            backupImage(backup, site);
+            assertThat(mark()).isEqualTo(before).isEqualTo(100);
+            assertThat(shard.site(site).holdersAgeMs(0)).isLessThan(250);
+        }
+    }
+
+    /** The feed may as well have gone back to 100, so neither price is vouched for. */
+    @ParameterizedTest
+    @ValueSource(longs = {90, 110})
+    void anImageWithAReplacedPriceIsStaleWhileTheSiteThatHadTheCorrectionIsDown(long price) {
+        tickAt(100, A, C);
+        tickAt(price, A);
+        live.clear(A);
+        shard.site(A).dark = true;
+        shard.elect(B, 80);
+        shard.time.runMs(500);
+        restart(C, tick(100, 0));
+        send(C, true, false, tick(100, 0));
+        shard.time.runMs(400);
+        assertThat(shard.site(B).marks.get(0).price()).isEqualTo(price);
+        assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+
+        send(C, false, false, tick(95, MS));
+        shard.time.runMs(400);
+        assertThat(shard.site(B).marks.get(0).price()).isEqualTo(95);
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy that lost a correction undoes it, if no running site saw the misprint replaced",
+            withExceptions = AssertionError.class)
+    void aCorrectionWithinOneEpochOutlastsTheOnlySiteThatHadIt() {
+        live.clear(C);
+        Ticks both = new Ticks(new int[] {0, 0}, List.of(), new long[] {100, 90}, new long[] {timeNs, timeNs});
+        send(A, false, false, both);
+        shard.time.runMs(300);
+        live.clear(A);
+        shard.site(A).dark = true;
+        shard.elect(B, 80);
+        restart(C, tick(100, 0));
+        assertThat(shard.site(B).marks.get(0).price() == 90 || shard.site(B).holdersAgeMs(0) > 250)
+                .isTrue();
+    }
+
+    private void backupImage(long price, int... sites) {
+        shard.define(1, FakeFeed.stock("OAK", "backup"), 1);
+        shard.time.runMs(100);
+        for (int site : sites) {
+            shard.site(site).publish(FeedMessage.whole("backup", 1, true, shard.time.nowNs, tick(price, 0)));
+        }
+        shard.time.runMs(400);
     }
 
     private void restart(int site, Ticks image) {
