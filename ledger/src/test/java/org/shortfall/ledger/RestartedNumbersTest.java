@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
@@ -42,6 +43,21 @@ class RestartedNumbersTest {
         assertThat(rig.margin("A").incomplete()).isTrue();
         assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of())))
                 .isFalse();
+    }
+
+    @Test
+    void theSameFiguresTenMinutesLaterAreAConflict() {
+        long laterNs = MONDAY_NS + Duration.ofMinutes(10).toNanos();
+
+        assertThat(List.of(fill(laterNs), cash(laterNs))).containsOnly(CONFLICT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Numbers that start again within five minutes look like copies that were dated as they were sent",
+            withExceptions = AssertionError.class)
+    void theSameFiguresAMinuteLaterAreAConflict() {
+        assertThat(fill(MONDAY_NS + Duration.ofMinutes(1).toNanos())).isEqualTo(CONFLICT);
     }
 
     @Test

@@ -11,4 +11,5 @@ import org.shortfall.protocol.Original;
  * @param fingerprint of the content that the input gives the number
  * @param ifNotIndexed what it means if a whole index lacks the number
  */
-public record Question(Input input, Lookup lookup, int fingerprint, StatedTime stated, Original.Missing ifNotIndexed) {}
+public record Question(
+        Input input, Lookup lookup, long fingerprint, StatedTime stated, Original.Missing ifNotIndexed) {}

@@ -1,11 +1,12 @@
 package org.shortfall.ledger.identity;
 
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Original;
 
 /** Tells a first sight of a (source, sequence) from a repeat. Sources are ids in the shard's table of names. */
@@ -16,7 +17,7 @@ public final class Identities {
     /** The shard compares with at least this many of its latest originals. */
     public static final long LEAST_REACH = 1 << 29;
 
-    private final BooleanSupplier keepsOriginals;
+    private final Predicate<RuleChange> rules;
     private final Sequences sequences = new Sequences();
     private final NumberLog log = new NumberLog();
     private final Originals originals;
@@ -25,42 +26,42 @@ public final class Identities {
     /** What the journal gives with the input in hand. */
     private @Nullable Original given;
 
-    /** {@code keepsOriginals} is false under the first version, which had only {@link RecentContents}. */
-    public Identities(BooleanSupplier keepsOriginals) {
-        this.keepsOriginals = keepsOriginals;
+    /** {@code rules} says which are in effect. */
+    public Identities(Predicate<RuleChange> rules) {
+        this.rules = rules;
         originals = new Originals(LEAST_REACH / Reach.GENERATIONS);
     }
 
     /** Changes nothing. */
-    public IdentityMatch judge(int source, long sequence, int fingerprint) {
+    public IdentityMatch judge(int source, long sequence, long fingerprint) {
         if (sequences.isClosed(source)) {
             return IdentityMatch.CLOSED;
         }
         if (!sequences.contains(source, sequence)) {
             return IdentityMatch.NEW;
         }
-        if (!keepsOriginals.getAsBoolean()) {
-            return contents.compare(source, sequence, fingerprint);
+        if (!keepsOriginals()) {
+            return contents.compare(source, sequence, (int) fingerprint);
         }
         return switch (original(source, sequence)) {
             case null -> IdentityMatch.INDEXED;
             case Original.Saved saved ->
-                saved.fingerprint() == fingerprint ? IdentityMatch.SAME : IdentityMatch.DIFFERENT;
+                Original.matches(saved.fingerprint(), fingerprint) ? IdentityMatch.SAME : IdentityMatch.DIFFERENT;
             case Original.Missing.ELSEWHERE -> IdentityMatch.ELSEWHERE;
             case Original.Missing.UNKNOWN -> IdentityMatch.UNKNOWN;
         };
     }
 
     /** The same for an input that may state its time. */
-    public IdentityMatch judge(int source, long sequence, int fingerprint, StatedTime stated) {
+    public IdentityMatch judge(int source, long sequence, long fingerprint, StatedTime stated) {
         IdentityMatch seen = judge(source, sequence, fingerprint);
         return seen == IdentityMatch.SAME && isAtAnotherTime(source, sequence, stated) ? IdentityMatch.DIFFERENT : seen;
     }
 
     /** For an original that a fill index has found. */
-    public static boolean isRepeatOf(Original original, int fingerprint, StatedTime stated) {
+    public static boolean isRepeatOf(Original original, long fingerprint, StatedTime stated) {
         return original instanceof Original.Saved saved
-                && saved.fingerprint() == fingerprint
+                && Original.matches(saved.fingerprint(), fingerprint)
                 && !stated.differsFrom(saved.timeNs());
     }
 
@@ -69,7 +70,7 @@ public final class Identities {
     }
 
     /** Whether this was among the latest inputs that the shard saved. It still knows those once their source is closed. */
-    public boolean hasJustSaved(int source, long sequence, int fingerprint, StatedTime stated) {
+    public boolean hasJustSaved(int source, long sequence, long fingerprint, StatedTime stated) {
         Original found = originals.find(source, sequence);
         return found != null && isRepeatOf(found, fingerprint, stated);
     }
@@ -85,34 +86,37 @@ public final class Identities {
     }
 
     /** Takes an identity that was judged new, for an input that only the account's shard has. */
-    public void save(int source, long sequence, int fingerprint, long timeNs, int account) {
+    public void save(int source, long sequence, long fingerprint, long timeNs, int account) {
         save(source, sequence, fingerprint, timeNs);
         log.add(source, sequence, account);
     }
 
     /** The same for an input that every shard has. */
-    public void save(int source, long sequence, int fingerprint, long timeNs) {
+    public void save(int source, long sequence, long fingerprint, long timeNs) {
         Invariants.check(sequences.of(source).add(sequence), "a number is saved once");
-        if (keepsOriginals.getAsBoolean()) {
-            originals.add(source, sequence, fingerprint, timeNs);
+        if (keepsOriginals()) {
+            originals.add(source, sequence, toSave(fingerprint), timeNs);
         } else {
-            contents.put(source, sequence, fingerprint);
+            contents.put(source, sequence, (int) fingerprint);
         }
     }
 
-    /**
-     * Saves rows for as long as each is new, and returns the row at which it stopped.
-     *
-     * @param fingerprints in the low halves
-     */
+    /** As much of a fingerprint as the version in effect saves. */
+    public long toSave(long fingerprint) {
+        return rules.test(RuleChange.WIDE_FINGERPRINTS) ? fingerprint : (int) fingerprint;
+    }
+
+    /** Saves rows for as long as each is new, and returns the row at which it stopped. */
     public int saveWhileNew(
             int[] sources, long[] numbers, long[] fingerprints, long[] timesNs, int[] accounts, int from, int to) {
-        if (!keepsOriginals.getAsBoolean()) {
+        if (!keepsOriginals()) {
             return from;
         }
+        boolean isWide = rules.test(RuleChange.WIDE_FINGERPRINTS);
         int row = from;
         for (; row < to && sequences.addIfNew(sources[row], numbers[row]); row++) {
-            originals.add(sources[row], numbers[row], (int) fingerprints[row], timesNs[row]);
+            originals.add(
+                    sources[row], numbers[row], isWide ? fingerprints[row] : (int) fingerprints[row], timesNs[row]);
             log.add(sources[row], numbers[row], accounts[row]);
         }
         return row;
@@ -206,5 +210,10 @@ public final class Identities {
 
     private @Nullable Original original(int source, long sequence) {
         return given != null ? given : originals.find(source, sequence);
+    }
+
+    /** The first version had only {@link RecentContents}. */
+    private boolean keepsOriginals() {
+        return rules.test(RuleChange.KEPT_ORIGINALS);
     }
 }

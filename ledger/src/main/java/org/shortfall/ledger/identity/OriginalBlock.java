@@ -9,9 +9,10 @@ public final class OriginalBlock {
     public static final int ROWS = 1 << ROW_BITS;
 
     private static final int SEQUENCE = 0;
-    private static final int SOURCE_AND_FINGERPRINT = 1;
-    private static final int TIME = 2;
-    private static final int WIDTH = 3;
+    private static final int SOURCE = 1;
+    private static final int FINGERPRINT = 2;
+    private static final int TIME = 3;
+    private static final int WIDTH = 4;
 
     private final long first;
     private final long[] cells;
@@ -56,23 +57,23 @@ public final class OriginalBlock {
         return new Span(first, first + ROWS);
     }
 
-    public void set(int row, int source, long sequence, int fingerprint, long timeNs) {
+    public void set(int row, int source, long sequence, long fingerprint, long timeNs) {
         cells[WIDTH * row + SEQUENCE] = sequence;
-        cells[WIDTH * row + SOURCE_AND_FINGERPRINT] =
-                (long) source << Integer.SIZE | Integer.toUnsignedLong(fingerprint);
+        cells[WIDTH * row + SOURCE] = source;
+        cells[WIDTH * row + FINGERPRINT] = fingerprint;
         cells[WIDTH * row + TIME] = timeNs;
     }
 
     public int source(int row) {
-        return (int) (cells[WIDTH * row + SOURCE_AND_FINGERPRINT] >>> Integer.SIZE);
+        return (int) cells[WIDTH * row + SOURCE];
     }
 
     public long sequence(int row) {
         return cells[WIDTH * row + SEQUENCE];
     }
 
-    int fingerprint(int row) {
-        return (int) cells[WIDTH * row + SOURCE_AND_FINGERPRINT];
+    long fingerprint(int row) {
+        return cells[WIDTH * row + FINGERPRINT];
     }
 
     long timeNs(int row) {

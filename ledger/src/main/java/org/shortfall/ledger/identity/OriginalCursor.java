@@ -10,24 +10,34 @@ import org.shortfall.protocol.Original;
  */
 public final class OriginalCursor {
     /**
-     * Announces a change of source. Two consecutive originals of one source never have the same number, so a difference
+     * Announces a change of source, or of the fingerprints' width. Two consecutive originals of one source never have the same number, so a difference
      * of zero has no other meaning.
      */
     private static final int OTHER_SOURCE = 0;
 
+    /** Set beside a source that is announced: its fingerprints have 64 bits, until the next is. */
+    private static final long WIDE = 1L << Integer.SIZE;
+
     private int source = -1;
+    private boolean isWide;
     private long sequence;
-    private int fingerprint;
+    private long fingerprint;
     private long timeNs;
 
     public void write(OriginalBlock block, int row, ByteWriter out) {
-        if (block.source(row) == source) {
+        if (block.source(row) == source && Original.isWide(block.fingerprint(row)) == isWide) {
             out.signed(block.sequence(row) - sequence);
         } else {
             source = block.source(row);
-            out.signed(OTHER_SOURCE).varint(source).varint(block.sequence(row));
+            isWide = Original.isWide(block.fingerprint(row));
+            out.signed(OTHER_SOURCE).varint(source | (isWide ? WIDE : 0)).varint(block.sequence(row));
         }
-        out.i32(block.fingerprint(row)).signed(block.timeNs(row) - timeNs);
+        if (isWide) {
+            out.i64(block.fingerprint(row));
+        } else {
+            out.i32((int) block.fingerprint(row));
+        }
+        out.signed(block.timeNs(row) - timeNs);
         sequence = block.sequence(row);
         timeNs = block.timeNs(row);
     }
@@ -39,12 +49,14 @@ public final class OriginalCursor {
         }
         long step = in.signed();
         if (step == OTHER_SOURCE) {
-            source = (int) in.varint();
+            long announced = in.varint();
+            source = (int) announced;
+            isWide = (announced & WIDE) != 0;
             sequence = in.varint();
         } else {
             sequence += step;
         }
-        fingerprint = in.i32();
+        fingerprint = isWide ? in.i64() : in.i32();
         timeNs += in.signed();
         return true;
     }

@@ -71,7 +71,7 @@ public final class OriginalTable {
 
     /** Returns the block that had to make room, if any. It is overwritten by later calls, unless it is held. */
     @Nullable
-    OriginalBlock add(int source, long sequence, int fingerprint, long timeNs) {
+    OriginalBlock add(int source, long sequence, long fingerprint, long timeNs) {
         OriginalBlock dropped = row(to) == 0 ? open(emptyBlock()) : null;
         blockOf(to).set(row(to), source, sequence, fingerprint, timeNs);
         to++;

@@ -28,7 +28,7 @@ final class Originals implements Section {
         newSink.require(indexed());
     }
 
-    void add(int source, long sequence, int fingerprint, long timeNs) {
+    void add(int source, long sequence, long fingerprint, long timeNs) {
         reach.add(count++, source, sequence);
         OriginalBlock dropped = table.add(source, sequence, fingerprint, timeNs);
         if (dropped != null && sink != null) {

@@ -13,7 +13,7 @@ public record StatedTime(long timeNs, List<Long> given) {
     public static final StatedTime NONE = new StatedTime(Original.NO_TIME, List.of());
 
     /** A program may date each copy of a fill as it sends it, and a spreadsheet drops seconds. */
-    private static final long SAME_WITHIN_NS = TimeUnit.HOURS.toNanos(1);
+    private static final long SAME_WITHIN_NS = TimeUnit.MINUTES.toNanos(5);
 
     /** A date alone is given the afternoon, or the time of a load before that. */
     private static final long SAME_DATE_WITHIN_NS = TimeUnit.HOURS.toNanos(18);

@@ -25,7 +25,7 @@ public sealed interface Kept {
      * @param content a fingerprint of what it said
      * @param result a fingerprint of the trade as it left it
      */
-    record Link(int content, int result, ReportId root, Rank rank) implements Kept {
+    record Link(long content, long result, ReportId root, Rank rank) implements Kept {
         /** Whether it is only another name of the trade itself. */
         public boolean isAlias() {
             return content == 0 && result == 0;
@@ -40,5 +40,5 @@ public sealed interface Kept {
     record Note(byte[] bytes) implements Kept {}
 
     /** An amendment in suspense. */
-    record Orphan(int content) implements Kept {}
+    record Orphan(long content) implements Kept {}
 }

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.reports;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -13,6 +14,7 @@ import org.shortfall.model.Side;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Original;
 import org.shortfall.protocol.QuantityCode;
 
 /** The stored form of identities and of what is kept under them. Names are ids, and must be in the tables already. */
@@ -25,6 +27,9 @@ final class KeptCodec {
     private static final int UPGRADE = 5;
     private static final int NOTE = 6;
     private static final int LINK_TO_OTHER_DATE = 7;
+
+    /** Added to the kind of an amendment whose fingerprints have 64 bits. */
+    private static final int WIDE = 16;
 
     private final NameTables names;
     private final ByteWriter out = new ByteWriter();
@@ -52,18 +57,23 @@ final class KeptCodec {
         switch (kept) {
             case Kept.Root root -> write(root);
             case Kept.Link link -> {
+                int width = widthOf(link.content()) | widthOf(link.result());
                 if (link.root() instanceof ExecutionId root
                         && id instanceof ExecutionId own
                         && !root.tradeDate().equals(own.tradeDate())) {
-                    out.u8(LINK_TO_OTHER_DATE).varint(root.tradeDate().toEpochDay());
+                    out.u8(LINK_TO_OTHER_DATE | width).varint(root.tradeDate().toEpochDay());
                 } else {
-                    out.u8(LINK);
+                    out.u8(LINK | width);
                 }
-                out.i32(link.content()).i32(link.result());
+                writeFingerprint(link.content(), width);
+                writeFingerprint(link.result(), width);
                 writeRootId(link.root());
                 write(out, link.rank());
             }
-            case Kept.Orphan orphan -> out.u8(ORPHAN).i32(orphan.content());
+            case Kept.Orphan orphan -> {
+                out.u8(ORPHAN | widthOf(orphan.content()));
+                writeFingerprint(orphan.content(), widthOf(orphan.content()));
+            }
             case Kept.Note note -> out.u8(NOTE).bytes(note.bytes());
             case Kept.Upgrade upgrade -> out.u8(UPGRADE).i64(upgrade.timeNs());
         }
@@ -73,21 +83,35 @@ final class KeptCodec {
     Kept decode(ReportId id, byte[] value) {
         ByteReader in = new ByteReader(value);
         int kind = in.u8();
-        return switch (kind) {
+        LongSupplier fingerprints = (kind & WIDE) == 0 ? in::i32 : in::i64;
+        return switch (kind & ~WIDE) {
             case UNCHANGED -> Kept.Root.of(readTrade(id, in));
             case CORRECTED -> new Kept.Root(readTrade(id, in), readTrade(id, in), readRank(in));
             case BUSTED -> new Kept.Root(readTrade(id, in), null, Rank.ORIGINAL);
-            case LINK -> readLink(id, in);
-            case LINK_TO_OTHER_DATE -> readLink(((ExecutionId) id).onDay(in.varint()), in);
-            case ORPHAN -> new Kept.Orphan(in.i32());
+            case LINK -> readLink(id, fingerprints, in);
+            case LINK_TO_OTHER_DATE -> readLink(((ExecutionId) id).onDay(in.varint()), fingerprints, in);
+            case ORPHAN -> new Kept.Orphan(fingerprints.getAsLong());
             case NOTE -> new Kept.Note(in.bytes());
             case UPGRADE -> new Kept.Upgrade(in.i64());
             default -> throw new IllegalStateException(id + " is kept in the unknown form " + kind);
         };
     }
 
-    private Kept.Link readLink(ReportId onRootsDate, ByteReader in) {
-        return new Kept.Link(in.i32(), in.i32(), readRootId(onRootsDate, in), readRank(in));
+    private Kept.Link readLink(ReportId onRootsDate, LongSupplier fingerprints, ByteReader in) {
+        return new Kept.Link(
+                fingerprints.getAsLong(), fingerprints.getAsLong(), readRootId(onRootsDate, in), readRank(in));
+    }
+
+    private static int widthOf(long fingerprint) {
+        return Original.isWide(fingerprint) ? WIDE : 0;
+    }
+
+    private void writeFingerprint(long fingerprint, int width) {
+        if (width == WIDE) {
+            out.i64(fingerprint);
+        } else {
+            out.i32((int) fingerprint);
+        }
     }
 
     private void write(Kept.Root root) {

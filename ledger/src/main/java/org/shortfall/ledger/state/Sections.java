@@ -136,7 +136,7 @@ public final class Sections {
         recoveries = new Recoveries(this);
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
-        identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
+        identities = new Identities(versions::has);
         times = new StatedTimes(() -> versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME));
         exchange = new NumberExchange(this, shard);
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);

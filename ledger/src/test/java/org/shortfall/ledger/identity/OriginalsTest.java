@@ -20,7 +20,7 @@ class OriginalsTest {
 
     private static void add(Originals originals, Numbering numbering, long from, long to) {
         for (long n = from; n < to; n++) {
-            originals.add((int) (n % SOURCES), numbering.of(n / SOURCES), (int) (31 * n), 1000 * n);
+            originals.add((int) (n % SOURCES), numbering.of(n / SOURCES), 31 * n, 1000 * n);
         }
     }
 
@@ -61,12 +61,12 @@ class OriginalsTest {
         Span indexed = live.indexed();
         assertThat(count - indexed.from()).isGreaterThanOrEqualTo((long) Reach.GENERATIONS * GENERATION);
         assertThat(LongStream.range(indexed.to(), count))
-                .allMatch(n -> new Original.Saved((int) (31 * n), 1000 * n)
+                .allMatch(n -> new Original.Saved(31 * n, 1000 * n)
                         .equals(restored.find((int) (n % SOURCES), numbering.of(n / SOURCES))));
         for (long n : new long[] {indexed.from(), indexed.to() - 1}) {
             Lookup lookup = new Lookup((int) (n % SOURCES), numbering.of(n / SOURCES), indexed);
             assertThat(live.find(lookup.source(), lookup.sequence())).isNull();
-            assertThat(index.find(lookup)).isEqualTo(new Original.Saved((int) (31 * n), 1000 * n));
+            assertThat(index.find(lookup)).isEqualTo(new Original.Saved(31 * n, 1000 * n));
         }
         assertThat(LongStream.range(0, indexed.from()))
                 .isNotEmpty()

@@ -28,6 +28,6 @@ record MadeUpOriginals(Numbering numbering) {
 
     Original.Saved original(long ordinal) {
         long hash = Hashes.mix(3, ordinal);
-        return new Original.Saved((int) hash, 1_800_000_000_000_000_000L + NS_APART * ordinal + (hash >>> 53));
+        return new Original.Saved(hash, 1_800_000_000_000_000_000L + NS_APART * ordinal + (hash >>> 53));
     }
 }

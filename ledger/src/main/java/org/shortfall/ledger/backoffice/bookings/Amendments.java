@@ -79,7 +79,7 @@ final class Amendments {
     }
 
     /** Applies an amendment that is seen for the first time, or leaves it in suspense. */
-    Verdict take(long position, Amendment amendment, int content) {
+    Verdict take(long position, Amendment amendment, long content) {
         Verdict priced = checkPrice(amendment);
         if (priced.outcome() != Outcome.SAVED) {
             return priced;
@@ -103,7 +103,7 @@ final class Amendments {
             applyThoseWaitingFor(amendment.id());
             rejudgedAfter(amendment, found).forEach(this::applyThoseWaitingFor);
         } else {
-            kept.put(amendment.id(), new Kept.Orphan(content));
+            kept.put(amendment.id(), new Kept.Orphan(identities.toSave(content)));
             suspense.add(position, amendment, Need.report(amendment.target()));
         }
         return Verdict.SAVED;
@@ -169,7 +169,8 @@ final class Amendments {
             case Kept.Orphan _, Kept.Upgrade _, Kept.Note _ -> new Missing();
             case Kept.Link link
             when namesASummary(target, link) -> new Unfit(target + " is a spread's summary: name each of its legs");
-            case Kept.Root root -> checked(amendment, bookings.fingerprint(root.original()), root, Rank.ORIGINAL);
+            case Kept.Root root ->
+                checked(amendment, identities.toSave(bookings.fingerprint(root.original())), root, Rank.ORIGINAL);
             case Kept.Link link ->
                 kept.get(link.root()) instanceof Kept.Root root
                         ? checked(amendment, link.result(), root, link.rank())
@@ -184,7 +185,7 @@ final class Amendments {
                 && !otherNames.legsOf(id).isEmpty();
     }
 
-    private Target checked(Amendment amendment, int fingerprint, Kept.Root root, Rank rank) {
+    private Target checked(Amendment amendment, long fingerprint, Kept.Root root, Rank rank) {
         // What such a trade came to in cash is no longer known, so its amendment waits for an operator.
         if (isForgotten(root.original()) || (root.booked() != null && isForgotten(root.booked()))) {
             return new Missing();
@@ -193,7 +194,7 @@ final class Amendments {
             return different(amendment.target());
         }
         return amendment instanceof Amendment.OfFill numbered
-                        && bookings.asSaved(numbered.fill(), it -> it == fingerprint) == null
+                        && bookings.asSaved(numbered.fill(), it -> Original.matches(fingerprint, it)) == null
                 ? different(amendment.target())
                 : new Found(root, rank);
     }
@@ -232,7 +233,7 @@ final class Amendments {
                         timeNs);
     }
 
-    private void join(Amendment amendment, int content, Found found) {
+    private void join(Amendment amendment, long content, Found found) {
         Kept.Root root = found.root;
         Correction correction = correction(amendment, found);
         Trade booked = root.booked();
@@ -255,11 +256,15 @@ final class Amendments {
             bookings.charges.takeOfCorrection(now, correction.rank, details.charges());
         }
         if (!isClosed(amendment.id())) {
-            int result = correction == null ? 0 : bookings.fingerprint(correction.trade);
+            long result = correction == null ? 0 : bookings.fingerprint(correction.trade);
             Rank rank = correction == null ? found.rank : correction.rank;
             kept.put(
                     amendment.id(),
-                    new Kept.Link(content, result, root.original().id(), rank));
+                    new Kept.Link(
+                            identities.toSave(content),
+                            identities.toSave(result),
+                            root.original().id(),
+                            rank));
         }
     }
 

@@ -1,9 +1,7 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import static org.shortfall.ledger.snapshot.Hashes.mix;
-
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
@@ -80,7 +78,7 @@ public final class Bookings {
     Verdict fill(
             int source,
             long sequence,
-            int fingerprintAsSent,
+            long fingerprintAsSent,
             int account,
             int book,
             int spelling,
@@ -89,7 +87,7 @@ public final class Bookings {
             long timeNs) {
         int instrument = trades.instrumentAt(spelling, timeNs);
         // A split may have given the name to another instrument, even within this batch.
-        int fingerprint = names.instruments().formerOwners.isEmpty()
+        long fingerprint = names.instruments().formerOwners.isEmpty()
                 ? fingerprintAsSent
                 : Fingerprints.of(account, book, instrument, millionths, price);
         StatedTime stated = times.of(account, timeNs);
@@ -172,8 +170,7 @@ public final class Bookings {
         int source = names.sources().intern(cash.source());
         int account = names.accounts().intern(cash.account());
         int currency = instruments.currencyId(cash.currency());
-        long amount = cash.amount().unscaledValue().longValue();
-        int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
+        long fingerprint = Fingerprints.ofCash(account, currency, cash.amount());
         StatedTime stated = times.of(account, cash.timeNs());
         IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, stated);
         if (seen != IdentityMatch.NEW) {
@@ -231,7 +228,7 @@ public final class Bookings {
 
     /** The trade's name may have been given to another instrument since, so each that it has meant is tried. */
     @Nullable
-    Trade asSaved(Trade trade, IntPredicate isItsFingerprint) {
+    Trade asSaved(Trade trade, LongPredicate isItsFingerprint) {
         return names.instruments()
                 .everyMeaning(trade.instrument())
                 .filter(instrument -> isItsFingerprint.test(fingerprint(trade, instrument)))
@@ -257,11 +254,11 @@ public final class Bookings {
                 : trade.corrected(symbol, trade.exactQuantity(), trade.price());
     }
 
-    int fingerprint(Trade trade) {
+    long fingerprint(Trade trade) {
         return fingerprint(trade, names.instruments().id(trade));
     }
 
-    int fingerprint(Trade trade, int instrument) {
+    long fingerprint(Trade trade, int instrument) {
         return Fingerprints.of(
                 names.accounts().id(trade.account()),
                 names.books().id(trade.book()),

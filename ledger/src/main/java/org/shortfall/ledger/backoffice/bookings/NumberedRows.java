@@ -55,9 +55,9 @@ public final class NumberedRows implements FillJudge {
     public Sight identify(int row) {
         int source = rows.sources[row];
         long sequence = rows.postings.sequence(row);
-        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row], stated(row));
+        IdentityMatch seen = identities.judge(source, sequence, fingerprints[row], stated(row));
         if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
-            identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
+            identities.save(source, sequence, fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
             return Sight.FIRST;
         }
         return seen == IdentityMatch.SAME ? Sight.REPEAT : Sight.UNSURE;
@@ -69,7 +69,7 @@ public final class NumberedRows implements FillJudge {
         Verdict verdict = bookings.fill(
                 rows.sources[row],
                 fills.sequence(row),
-                (int) fingerprints[row],
+                fingerprints[row],
                 rows.accounts[row],
                 rows.books[row],
                 rows.spellings[row],
@@ -86,15 +86,15 @@ public final class NumberedRows implements FillJudge {
     public @Nullable RepeatedBatch judgeIfRepeats() {
         RepeatedBatch batch = new RepeatedBatch(rows.size);
         for (int row = 0; row < rows.size; row++) {
-            IdentityMatch seen = identities.judge(
-                    rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row], stated(row));
+            IdentityMatch seen =
+                    identities.judge(rows.sources[row], rows.postings.sequence(row), fingerprints[row], stated(row));
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
                 return null;
             }
             if (seen == IdentityMatch.INDEXED) {
                 batch.lookUp(
                         identities.lookup(rows.sources[row], rows.postings.sequence(row)),
-                        (int) fingerprints[row],
+                        fingerprints[row],
                         stated(row));
             }
             batch.verdicts().set(row, Verdict.DUPLICATE, rows.accounts[row]);

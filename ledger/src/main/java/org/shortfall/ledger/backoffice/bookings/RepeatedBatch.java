@@ -13,17 +13,17 @@ public final class RepeatedBatch {
     private final Verdicts verdicts;
     private final List<Lookup> lookups = new ArrayList<>();
     /** Of the fills that must be looked up. */
-    private final int[] fingerprints;
+    private final long[] fingerprints;
 
     private final StatedTime[] stated;
 
     RepeatedBatch(int fills) {
         verdicts = new Verdicts(fills);
-        fingerprints = new int[fills];
+        fingerprints = new long[fills];
         stated = new StatedTime[fills];
     }
 
-    void lookUp(Lookup lookup, int fingerprint, StatedTime time) {
+    void lookUp(Lookup lookup, long fingerprint, StatedTime time) {
         stated[lookups.size()] = time;
         fingerprints[lookups.size()] = fingerprint;
         lookups.add(lookup);

@@ -36,7 +36,7 @@ public final class Repeats {
     }
 
     /** For a fill or a cash movement that is not new. */
-    public Verdict of(IdentityMatch seen, NumberedId id, int fingerprint, Input.ForAccount input) {
+    public Verdict of(IdentityMatch seen, NumberedId id, long fingerprint, Input.ForAccount input) {
         return switch (seen) {
             case NEW -> throw new IllegalArgumentException(id + " is no repeat");
             case SAME -> Verdict.DUPLICATE;
@@ -56,7 +56,7 @@ public final class Repeats {
     }
 
     /** A copy of a saved input can arrive after its sender has closed the source, and then nothing is missing. */
-    Verdict ofClosedSource(ReportId id, int fingerprint, Input.ForAccount input) {
+    Verdict ofClosedSource(ReportId id, long fingerprint, Input.ForAccount input) {
         Verdict refusal = Verdict.closed(id.source());
         return id instanceof NumberedId number
                         && identities.hasJustSaved(
@@ -91,7 +91,7 @@ public final class Repeats {
     }
 
     /** Leaves the amendment to be journaled again with its original. */
-    Verdict askFor(Amendment.OfFill amendment, int fingerprint) {
+    Verdict askFor(Amendment.OfFill amendment, long fingerprint) {
         return new Verdict(Outcome.REFUSED, NOT_COMPARED, question(amendment.target(), fingerprint, amendment));
     }
 
@@ -145,7 +145,7 @@ public final class Repeats {
                 : Phrase.of(Wording.TRADE_IN_BOOK, trade.exactQuantity(), price, trade.book());
     }
 
-    private Question question(NumberedId id, int fingerprint, Input input) {
+    private Question question(NumberedId id, long fingerprint, Input input) {
         int source = state.names.sources().id(id.source());
         return new Question(
                 input,

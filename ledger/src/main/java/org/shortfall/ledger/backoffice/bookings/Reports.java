@@ -4,6 +4,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Doubts;
@@ -141,7 +142,7 @@ public final class Reports {
         if (before instanceof Kept.Link link && otherNames.areKnown()) {
             return link.isAlias()
                     ? otherNames.behind(execution.id(), link).stream().anyMatch(it -> saysTheSame(it, execution))
-                    : link.result() != 0 && link.result() == bookings.fingerprint(execution);
+                    : link.result() != 0 && Original.matches(link.result(), bookings.fingerprint(execution));
         }
         return before instanceof Kept.Root root && saysTheSame(root.original(), execution);
     }
@@ -193,7 +194,7 @@ public final class Reports {
     public Verdict amendment(Amendment amendment) {
         ReportId id = amendment.id();
         int source = names.sources().intern(id.source());
-        int content = internAndFingerprint(amendment, stated.areRead());
+        long content = internAndFingerprint(amendment, stated.areRead());
         Outcome seen = judge(id, source, content);
         if (seen == Outcome.CONFLICT
                 && judge(id, source, internAndFingerprint(amendment, false)) == Outcome.DUPLICATE) {
@@ -305,20 +306,21 @@ public final class Reports {
         }
     }
 
-    private Outcome judge(ReportId id, int source, int content) {
+    private Outcome judge(ReportId id, int source, long content) {
         if (identities.isClosed(source)) {
             return Outcome.REFUSED;
         }
         return switch (kept.get(id)) {
             case null -> id instanceof NumberedId number ? judge(source, number.sequence(), content) : Outcome.SAVED;
-            case Kept.Link link -> link.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
-            case Kept.Orphan orphan -> orphan.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
+            case Kept.Link link -> Original.matches(link.content(), content) ? Outcome.DUPLICATE : Outcome.CONFLICT;
+            case Kept.Orphan orphan ->
+                Original.matches(orphan.content(), content) ? Outcome.DUPLICATE : Outcome.CONFLICT;
             case Kept.Root _, Kept.Upgrade _, Kept.Note _ -> Outcome.CONFLICT;
         };
     }
 
     /** Every amendment of an open source is kept, so a number that is taken and not kept belongs to something else. */
-    private Outcome judge(int source, long sequence, int content) {
+    private Outcome judge(int source, long sequence, long content) {
         if (!identities.isTaken(source, sequence)) {
             return Outcome.SAVED;
         }
@@ -342,9 +344,9 @@ public final class Reports {
      *
      * @param mixesText false for the fingerprint from before version 5, in which ids such as T0P and T11 are alike
      */
-    private int internAndFingerprint(Amendment amendment, boolean mixesText) {
+    private long internAndFingerprint(Amendment amendment, boolean mixesText) {
         names.accounts().intern(amendment.account());
-        long hash = switch (amendment) {
+        return switch (amendment) {
             case ExecutionBust bust -> mix(2, hash(bust.refExecId(), mixesText));
             case ExecutionCorrection correction -> {
                 String instrument = correction.instrument();
@@ -357,27 +359,30 @@ public final class Reports {
                                 QuantityCode.of(correction.exactSize())),
                         correction.price());
             }
-            case FillBust bust -> mix(4, internAndFingerprintFill(bust));
+            case FillBust bust -> internAndFingerprint(bust, fill -> mix(4, fill));
             case FillCorrection correction ->
-                mix(
-                        mix(mix(5, internAndFingerprintFill(correction)), QuantityCode.of(correction.exactQuantity())),
-                        correction.price());
+                internAndFingerprint(
+                        correction,
+                        fill -> mix(
+                                mix(mix(5, fill), QuantityCode.of(correction.exactQuantity())), correction.price()));
         };
-        return (int) hash;
     }
 
     private static long hash(String execId, boolean mixesText) {
         return mixesText ? execId.chars().asLongStream().reduce(0, (hash, next) -> mix(hash, next)) : execId.hashCode();
     }
 
-    private long internAndFingerprintFill(Amendment.OfFill amendment) {
+    private long internAndFingerprint(Amendment.OfFill amendment, LongUnaryOperator withOwnFigures) {
         intern(amendment.fill());
         int source = names.sources().intern(amendment.target().source());
         // A repeat of the amendment must match whatever its name has come to mean.
         int spelling = names.instruments().spellings().id(amendment.fill().instrument());
-        return mix(
-                mix(bookings.fingerprint(amendment.fill(), spelling), source),
-                amendment.target().sequence());
+        long fill = bookings.fingerprint(amendment.fill(), spelling);
+        // The low half was stored as following from the fill's low half alone.
+        int low = (int) fill;
+        return withOwnFigures.applyAsLong(
+                        mix(mix(low, source), amendment.target().sequence()))
+                ^ (fill & (-1L << Integer.SIZE));
     }
 
     private void intern(Trade trade) {

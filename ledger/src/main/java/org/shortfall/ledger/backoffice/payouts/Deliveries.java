@@ -6,7 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -65,13 +65,13 @@ public final class Deliveries {
         int account = names.accounts().intern(delivery.account());
         int book = names.books().intern(delivery.book());
         int spelling = names.instruments().spellings().intern(delivery.option());
-        IntUnaryOperator underName = name -> (int) mix(
-                mix(mix(mix(6, account), book), name), delivery.contracts().millionths());
-        int fingerprint = underName.applyAsInt(spelling);
+        IntToLongFunction underName = name ->
+                mix(mix(mix(mix(6, account), book), name), delivery.contracts().millionths());
+        long fingerprint = underName.applyAsLong(spelling);
         IdentityMatch seen = state.identities.judge(source, delivery.sequence(), fingerprint);
         if (seen == IdentityMatch.DIFFERENT
                 && otherNames(delivery)
-                        .map(underName)
+                        .mapToLong(underName)
                         .anyMatch(other ->
                                 state.identities.judge(source, delivery.sequence(), other) == IdentityMatch.SAME)) {
             return Verdict.DUPLICATE;
