@@ -39,6 +39,6 @@ The shard has one rule for each outcome (`Session`): a gap while some connection
 
 ## What is left
 
-- A venue that has never answered a TestRequest is still judged by its heartbeats. Judging it by silence would flag it whenever it is idle.
+- A venue that answers [neither a TestRequest nor a ResendRequest](bugs/venue-that-answers-no-probe.md) is flagged whenever it is idle.
 - A venue that keeps no messages, and loses a numbering's first report with its connection, is found out only by its next report on the next connection.
 - A venue that never logs on, or discards what it queued after its Logout, gives the cluster no sign.

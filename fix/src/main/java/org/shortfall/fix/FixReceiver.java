@@ -172,10 +172,12 @@ final class FixReceiver {
             }
             return () -> {};
         }
+        // The shards hear of a Logon even while it waits. If the counterparty gives it up and goes elsewhere, that node
+        // accounts for it.
+        current.advance(this::shakeHands);
         if (link != null) {
             return judgeRival(current, link);
         }
-        current.advance(this::shakeHands);
         if (current.hasTimedOut()) {
             LOG.warn("{} is not logged on, since the cluster can't be reached", config.senderCompId());
             endHandshake();

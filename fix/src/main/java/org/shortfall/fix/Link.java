@@ -71,6 +71,7 @@ final class Link {
     private final List<FixEnvelope> unanswered = new ArrayList<>();
 
     private Resends resends = new Resends();
+    private int latestLogon;
     private long passedNs;
     private long wholeNs;
     private OptionalLong provedNs = OptionalLong.empty();
@@ -95,6 +96,7 @@ final class Link {
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
         numbering = new Numbering(forerunners.start(), parts.garbledCopies, new Findings());
+        latestLogon = logon.number();
         numbering.onLogon(logon.number(), reset, false);
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
@@ -129,6 +131,7 @@ final class Link {
             early.releaseAll();
             resends = new Resends();
             unanswered.clear();
+            latestLogon = message.number();
             numbering.onLogon(message.number(), message.flag(ResetSeqNumFlag.FIELD), true);
             from.pass(message.text());
             return true;
@@ -189,6 +192,9 @@ final class Link {
     Optional<Request> askOrAnswer() {
         long nowNs = nowNs();
         Optional<Request> due = resends.due(numbering.wanted(), nowNs);
+        if (numbering.wanted().isEmpty() && !reported.isLast() && pulse.takeProd(nowNs)) {
+            due = Optional.of(new Request(latestLogon, latestLogon));
+        }
         due.ifPresent(numbering::onAsked);
         early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE, firstMissing());
         if (!unanswered.isEmpty() && isCaughtUp(nowNs)) {
@@ -230,8 +236,7 @@ final class Link {
         State state = nowNs - wholeNs > Resends.PATIENCE.toNanos() ? State.MISSING_MESSAGES : State.LOGGED_ON;
         boolean isDue = state != reported.state()
                 || nowNs - reported.madeNs() > REPORT_AFTER_NS
-                || (!provedNs.equals(reported.provedNs())
-                        && (pulse.answersProbes() || reported.provedNs().isEmpty()))
+                || hasNewProof()
                 || (numbering.hasDropped() && reported.bookmark().dropped().isEmpty());
         if (isDue && told.isDone()) {
             report(state);
@@ -240,6 +245,14 @@ final class Link {
             }
         }
         return reported.isLast() ? Optional.empty() : pulse.takeProbe(nowNs);
+    }
+
+    /** Where any message is a proof, a busy counterparty's would each be reported. */
+    private boolean hasNewProof() {
+        return !provedNs.equals(reported.provedNs())
+                && (pulse.answersProbes()
+                        || reported.provedNs().isEmpty()
+                        || provedNs.orElse(0) - reported.provedNs().getAsLong() > REPORT_AFTER_NS);
     }
 
     private void askForDismissal() {
@@ -260,7 +273,7 @@ final class Link {
             return;
         }
         numbering.assumeUnchanged();
-        provedNs = pulse.provedNs(nowNs).isPresent() ? pulse.provedNs(nowNs) : provedNs;
+        provedNs = pulse.provedNs().isPresent() ? pulse.provedNs() : provedNs;
     }
 
     /** The connection has closed. Returns what the next one needs to know of it. */

@@ -11,8 +11,8 @@ import java.util.OptionalLong;
 final class Pulse {
     private static final long PROBE_AFTER_NS = Duration.ofSeconds(1).toNanos();
 
-    /** A counterparty that has never answered one, and ignores this many, is left to its heartbeats. */
-    private static final int MOST_FIRST_PROBES = 5;
+    /** A counterparty that has never answered one is made to speak in another way once it has been silent this long. */
+    private static final Duration PROD_AFTER = Duration.ofMillis(2500);
 
     /** A probe's TestReqID goes on with the milliseconds from the Logon to its sending. */
     private static final String PREFIX = "alive-";
@@ -20,7 +20,7 @@ final class Pulse {
     private final long startNs;
     private long heardNs;
     private long probedNs;
-    private int probes;
+    private long proddedNs;
     private boolean answersProbes;
     private OptionalLong answeredNs = OptionalLong.empty();
 
@@ -29,6 +29,7 @@ final class Pulse {
         startNs = nowNs;
         heardNs = nowNs;
         probedNs = nowNs - PROBE_AFTER_NS;
+        proddedNs = nowNs;
     }
 
     void onMessage(long nowNs) {
@@ -47,12 +48,19 @@ final class Pulse {
 
     /** The TestReqID to send now, if one is due. The first is due at once. */
     Optional<String> takeProbe(long nowNs) {
-        if (nowNs - probedNs < PROBE_AFTER_NS || (!answersProbes && probes >= MOST_FIRST_PROBES)) {
+        if (nowNs - probedNs < PROBE_AFTER_NS) {
             return Optional.empty();
         }
         probedNs = nowNs;
-        probes++;
+
         return Optional.of(PREFIX + Duration.ofNanos(nowNs - startNs).toMillis());
+    }
+
+    /** Whether to ask now for a message again, only to hear something. */
+    boolean takeProd(long nowNs) {
+        boolean isDue = !answersProbes && nowNs - Math.max(heardNs, proddedNs) > PROD_AFTER.toNanos();
+        proddedNs = isDue ? nowNs : proddedNs;
+        return isDue;
     }
 
     boolean answersProbes() {
@@ -67,12 +75,12 @@ final class Pulse {
         return Duration.ofNanos(nowNs - heardNs);
     }
 
-    /** All that was sent before this time has come, or shows as a gap. */
-    OptionalLong provedNs(long nowNs) {
-        return answersProbes ? answeredNs : OptionalLong.of(nowNs);
+    /** All that was sent before this time has come, or shows as a gap. With no answer ever, any message must serve. */
+    OptionalLong provedNs() {
+        return answersProbes ? answeredNs : OptionalLong.of(heardNs);
     }
 
     Duration unprovedFor(long nowNs) {
-        return Duration.ofNanos(nowNs - provedNs(nowNs).orElse(startNs));
+        return Duration.ofNanos(nowNs - provedNs().orElse(startNs));
     }
 }

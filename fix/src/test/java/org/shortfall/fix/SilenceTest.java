@@ -28,7 +28,7 @@ class SilenceTest {
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF", "MOVED")
+        var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF", "MUTE", "MOVED")
                 .map(SilenceTest::session)
                 .toList();
         cluster = new FixCluster(folder, false, sessions);
@@ -120,6 +120,16 @@ class SilenceTest {
     }
 
     @Test
+    void aVenueThatHasNeverAnsweredAnythingIsFlaggedWhileItIsSilent() throws Exception {
+        try (RawVenue venue = new RawVenue(cluster, session("MUTE"), 1, "")) {
+            venue.send(2, "8", fill("MUTE", "1"));
+            assertFlaggedInTime("MUTE");
+            venue.send(3, "0", "");
+            FixCluster.await(() -> !isFlagged("MUTE"));
+        }
+    }
+
+    @Test
     void aLogoutOrAnIdleSessionFlagsNobodyAndALiveConnectionIsNotDisplaced() throws Exception {
         NodeConfig node = cluster.folder.config().node("a1");
         try (Counterparty idle = cluster.logOn(session("IDLE"));
@@ -134,7 +144,9 @@ class SilenceTest {
             second.getOutputStream()
                     .write(RawVenue.frame(session("IDLE"), 1, "A", logon).getBytes(ISO_8859_1));
             for (int poll = 0; poll < 60; poll++) {
-                Thread.sleep(100);
+                if (!deaf.read("2", Duration.ofMillis(100)).isEmpty()) {
+                    deaf.send(1, "4", "43=Y|123=Y|36=2|");
+                }
                 assertThat(Stream.of("IDLE", "DEAF", "LEFT")).noneMatch(this::isFlagged);
             }
             second.setSoTimeout((int) PROMISED.toMillis());

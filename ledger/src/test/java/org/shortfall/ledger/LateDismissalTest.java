@@ -4,15 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.SessionProgress.State.ABANDONED;
+import static org.shortfall.model.SessionProgress.State.DROPPED;
+import static org.shortfall.model.SessionProgress.State.MISSING_MESSAGES;
+import static org.shortfall.model.SessionProgress.State.OPENING;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.StampRequest;
@@ -96,5 +106,80 @@ class LateDismissalTest {
 
     private boolean isFlagged() {
         return rig.margin("A").incomplete();
+    }
+
+    private static final GapDismissal OF_SESSION = new GapDismissal("V", "ann", "loaded");
+
+    @Test
+    void oneThatWaitedEndsASessionsGapThatHasNotGrown() {
+        openSessionsGap(DROPPED, missing(5, 7));
+        epochAt(30);
+        report(2, 1, OPENING, SessionBookmark.START);
+        report(2, 2, ABANDONED, SessionBookmark.START);
+        carry(20, OF_SESSION);
+        epochAt(40);
+        assertThat(isFlagged()).isFalse();
+    }
+
+    @Test
+    void oneThatWaitedDoesNotWriteOffALaterConnection() {
+        openSessionsGap(DROPPED, missing(5, 7));
+        setTime(30);
+        report(2, 3, DROPPED, missing(9, 11));
+        assertStillFlagsUntilDismissedAgain();
+    }
+
+    @Test
+    void oneThatWaitedDoesNotWriteOffWhatItsConnectionLostSince() {
+        openSessionsGap(MISSING_MESSAGES, missing(5, 7));
+        setTime(30);
+        report(1, 9, MISSING_MESSAGES, missing(20, 22));
+        assertStillFlagsUntilDismissedAgain();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatWaitedDoesNotWriteOffTheEndOfItsConnection(boolean followsAnEpoch) {
+        openSessionsGap(MISSING_MESSAGES, missing(5, 7));
+        setTime(30);
+        if (followsAnEpoch) {
+            epochAt(30);
+        }
+        assertStillFlagsUntilDismissedAgain();
+    }
+
+    private void assertStillFlagsUntilDismissedAgain() {
+        restart();
+        setTime(31);
+        carry(20, OF_SESSION);
+        epochAt(31);
+        assertThat(isFlagged()).isTrue();
+        epochAt(40);
+        setTime(42);
+        carry(41, OF_SESSION);
+        epochAt(50);
+        assertThat(isFlagged()).isFalse();
+    }
+
+    private void openSessionsGap(SessionProgress.State state, SessionBookmark bookmark) {
+        rig.apply(account("A", 0));
+        setTime(10);
+        report(1, 1, state, bookmark);
+        epochAt(10);
+        epochAt(state == DROPPED ? 15 : 10);
+        assertThat(isFlagged()).isTrue();
+    }
+
+    private static SessionBookmark missing(int from, int to) {
+        return new SessionBookmark(from, to + 1, 1, 1, List.of(from, to), true, true);
+    }
+
+    private void report(long connection, long serial, SessionProgress.State state, SessionBookmark bookmark) {
+        rig.apply(new SessionProgress("venue", "V", "a1", connection, serial, state, bookmark, List.of(), null));
+    }
+
+    private void epochAt(long second) {
+        setTime(second);
+        rig.apply(Epoch.of(second * SECOND_NS, Marks.NONE));
     }
 }

@@ -37,6 +37,10 @@ final class Connection {
     SessionProgress latest;
     Standing standing = Standing.UNPROVEN;
     boolean hasCaughtUp;
+
+    /** It was not connected at the latest epoch. */
+    private boolean hasEnded;
+
     int writtenOffBefore;
     long openedNs = UNDATED;
     long takenNs = UNDATED;
@@ -88,6 +92,13 @@ final class Connection {
         provedNs = Math.min(provedNs, nowNs);
         aliveNs = Math.min(aliveNs, nowNs);
         settledNs = Math.min(settledNs, nowNs);
+    }
+
+    /** Returns whether it has ended since the epoch before. */
+    boolean noteIfEnded(long nowNs) {
+        boolean hadEnded = hasEnded;
+        hasEnded = !isConnectedAt(nowNs);
+        return hasEnded && !hadEnded;
     }
 
     void close(Standing how) {
@@ -147,6 +158,7 @@ final class Connection {
         out.bytes(Smile.encode(latest))
                 .string(standing.name())
                 .bool(hasCaughtUp)
+                .bool(hasEnded)
                 .signed(writtenOffBefore);
         out.i64(openedNs).i64(takenNs).i64(heardNs).i64(provedNs).i64(aliveNs).i64(settledNs);
     }
@@ -155,6 +167,7 @@ final class Connection {
         Connection connection = new Connection(Smile.decode(in.bytes(), SessionProgress.class));
         connection.standing = Standing.valueOf(in.string());
         connection.hasCaughtUp = in.bool();
+        connection.hasEnded = in.bool();
         connection.writtenOffBefore = (int) in.signed();
         connection.openedNs = in.i64();
         connection.takenNs = in.i64();

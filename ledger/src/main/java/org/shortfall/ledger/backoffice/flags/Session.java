@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Connection.Standing;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -44,6 +45,9 @@ final class Session {
             return Verdict.DUPLICATE;
         }
         source = report.source();
+        if (hasLostMore(own == null ? null : own.latest, report)) {
+            noteGrowth();
+        }
         List<Long> continuedBefore = own == null ? List.of() : own.latest.continues();
         if (own == null) {
             own = new Connection(report);
@@ -71,6 +75,24 @@ final class Session {
         return Verdict.SAVED;
     }
 
+    /** Whether reports may be missing that were not before: those of another connection, or others of the same. */
+    private static boolean hasLostMore(@Nullable SessionProgress before, SessionProgress now) {
+        if (now.state() == State.OPENING || now.state() == State.ABANDONED) {
+            return false;
+        }
+        return before == null
+                || before.state() != now.state()
+                || before.bookmark().firstMissing() != now.bookmark().firstMissing()
+                || !before.bookmark().dropped().equals(now.bookmark().dropped());
+    }
+
+    /** A gap that has grown counts as newly opened, so that a dismissal which was given before does not end it. */
+    private void noteGrowth() {
+        if (isGapOpen) {
+            gaps.noteOpened(name);
+        }
+    }
+
     /** No lease is lengthened, or Logons that never catch up could put off the gap for ever. */
     private static void takeUp(Connection own, Connection earlier) {
         if (own.isOpen() && earlier.leavesNothingOut()) {
@@ -94,7 +116,12 @@ final class Session {
     }
 
     void judge(long nowNs) {
-        connections.forEach(each -> each.date(nowNs));
+        for (Connection each : connections) {
+            each.date(nowNs);
+            if (each.noteIfEnded(nowNs) && each.isOpen()) {
+                noteGrowth();
+            }
+        }
         if (!any(Connection::isWhole)) {
             first(each -> each.mayHaveSentAt(nowNs)).ifPresent(oldest -> {
                 oldest.standing = Standing.WHOLE;
@@ -160,8 +187,11 @@ final class Session {
         }
     }
 
-    /** An operator has dealt with all that is missing by now. Whatever goes wrong from here on is a new gap. */
-    void dismiss(long epochNs) {
+    /**
+     * An operator has dealt with all that was missing at {@code givenNs}, which may be {@link Connection#UNDATED}.
+     * Whatever goes wrong from then on is a new gap.
+     */
+    void dismiss(long epochNs, long givenNs) {
         if (!isGapOpen) {
             return;
         }
@@ -170,7 +200,7 @@ final class Session {
             each.writtenOffBefore = each.latest.bookmark().next();
             each.settledNs = Connection.UNDATED;
             each.standing = each.isConnectedAt(epochNs) ? Standing.WHOLE : Standing.CLOSED;
-            each.provedNs = each.isOpen() ? Connection.UNDATED : each.provedNs;
+            each.provedNs = each.isOpen() ? Math.max(each.provedNs, givenNs) : each.provedNs;
         }
     }
 

@@ -47,7 +47,7 @@ public final class Sessions implements Section {
         state.leases.dismissed(gap);
         Session session = sessions.get(gap);
         if (session != null) {
-            session.dismiss(state.calendar.nowNs());
+            session.dismiss(state.calendar.nowNs(), state.propagation.acceptedNsOr(Connection.UNDATED));
             askForEpoch();
         }
     }
