@@ -98,6 +98,8 @@ public enum Wording {
             "it was settled before its split came, perhaps at the new shares' price: reconcile those who held it, then confirm it"),
     TERMS_BEFORE_SPLIT(
             "its terms were loaded after the split's time, and may be converted twice: check them, then confirm it"),
+    SPLIT_ACROSS_UPGRADE(
+            "its new terms, or an exercise on them, may have come before the upgrade: check both, then confirm it"),
     DECIDED_BEFORE_ACTION(
             "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
     EXPIRED_AT_SPLIT(

@@ -89,7 +89,7 @@ public final class Sections {
     public final RecentFills recentFills;
     public final Ownership ownership;
     public final Splits splits;
-    public final Arrivals arrivals = new Arrivals(this);
+    public final Arrivals arrivals;
     public final Disputes disputes = new Disputes(this);
     public final UndatedFills undatedFills = new UndatedFills(this);
     public final EstimatedFractions fractions;
@@ -154,6 +154,7 @@ public final class Sections {
         progress.dateByEpochs(calendar::nowNs);
         splitAgreement = new SplitAgreement(calendar, versions);
         unadjusted = new UnadjustedOptions(this);
+        arrivals = new Arrivals(this);
         owedTerms = new OwedTerms(this);
         splits = new Splits(this, effects);
         fractions = new EstimatedFractions(this, effects);

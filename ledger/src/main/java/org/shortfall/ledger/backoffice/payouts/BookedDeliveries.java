@@ -113,11 +113,12 @@ public final class BookedDeliveries implements Section {
 
     /** Follows each trade that is booked. */
     public void traded(int account, int option, long millionths, long timeNs, boolean isAmendment) {
-        if (all.isEmpty() || isDelivering) {
+        boolean isUnrecorded = state.arrivals.isUnrecordedSince(option, timeNs) && state.instruments.isOption(option);
+        if ((all.isEmpty() && !isUnrecorded) || isDelivering) {
             return;
         }
         Key holding = new Key(option, account, 0);
-        if (!of(holding).isEmpty()) {
+        if (isUnrecorded || !of(holding).isEmpty()) {
             changesByHolding
                     .computeIfAbsent(holding, _ -> new ArrayList<>())
                     .add(new Change(millionths, timeNs, isAmendment));
@@ -192,10 +193,14 @@ public final class BookedDeliveries implements Section {
     }
 
     private void doubt(Booked booked, Reason.Cause cause, Wording why) {
+        doubt(booked.key(), cause, why);
+    }
+
+    private void doubt(Key holding, Reason.Cause cause, Wording why) {
         state.doubts.raise(
-                booked.account,
+                holding.account,
                 StoredReason.of(cause)
-                        .withInstrument(state.names.instruments().name(booked.option))
+                        .withInstrument(state.names.instruments().name(holding.option))
                         .withDetail(why));
     }
 
@@ -204,7 +209,10 @@ public final class BookedDeliveries implements Section {
         if (changesByHolding.isEmpty() && outdated.isEmpty()) {
             return List.of();
         }
-        changesByHolding.forEach((holding, changes) -> of(holding).forEach(booked -> review(booked, changes)));
+        changesByHolding.forEach((holding, changes) -> {
+            of(holding).forEach(booked -> review(booked, changes));
+            reviewUnrecorded(holding, changes);
+        });
         changesByHolding.clear();
         List<Outdated> taken = new ArrayList<>();
         for (Outdated each : outdated.values()) {
@@ -228,6 +236,32 @@ public final class BookedDeliveries implements Section {
             outdated.put(booked.position, new Outdated(booked, true));
         } else {
             doubt(booked, Reason.Cause.BUST_AFTER_STATEMENT, Wording.DELIVERED_ON_LOST_CONTRACTS);
+        }
+    }
+
+    /**
+     * A delivery from before the upgrade is not kept here, so it can't be taken back. It shows as a trade at no price while that
+     * is kept. After that, any amended trade may have been its basis.
+     */
+    private void reviewUnrecorded(Key holding, List<Change> changes) {
+        List<Change> old = changes.stream()
+                .filter(change -> state.arrivals.isUnrecordedSince(holding.option, change.timeNs))
+                .toList();
+        int direction = Long.signum(old.stream().mapToLong(Change::millionths).sum());
+        if (direction == 0) {
+            return;
+        }
+        boolean isAmended = old.stream().anyMatch(Change::isAmendment);
+        long sinceNs = old.stream().mapToLong(Change::timeNs).min().orElseThrow() + (isAmended ? 0 : 1);
+        BitSet only = new BitSet();
+        only.set(holding.option);
+        if ((isAmended && state.recentFills.forgottenUntilNs(holding.option) >= sinceNs)
+                || state.recentFills.since(sinceNs, only).stream()
+                        .anyMatch(trade -> trade.account() == holding.account
+                                && trade.price() == 0
+                                && Long.signum(trade.millionths()) == direction
+                                && state.arrivals.isUnrecordedSince(holding.option, trade.timeNs()))) {
+            doubt(holding, Reason.Cause.BUST_AFTER_STATEMENT, Wording.DELIVERED_ON_LOST_CONTRACTS);
         }
     }
 

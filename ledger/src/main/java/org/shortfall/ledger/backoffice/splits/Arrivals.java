@@ -40,11 +40,28 @@ public final class Arrivals implements Section {
 
     private static final int JOINED_NS = 10;
 
-    private final LongRows rows = new LongRows(JOINED_NS + 1);
+    /** The upgrade that an instrument lived through. Nothing was noted of what arrived before, nor of its deliveries. */
+    private static final int UNRECORDED_NS = 11;
+
+    private final LongRows rows = new LongRows(UNRECORDED_NS + 1);
     private final Sections state;
+
+    /** No row's is later. It spares a fill the look-up. */
+    private long latestUnrecordedNs;
 
     public Arrivals(Sections state) {
         this.state = state;
+        state.versions.onActivation(
+                RuleChange.ACTIONS_IN_ANY_ORDER,
+                () -> state.instruments.forEachListed(id -> {
+                    latestUnrecordedNs = state.postings.presentNs();
+                    rows.set(id, UNRECORDED_NS, latestUnrecordedNs);
+                }));
+    }
+
+    /** Whether something may have arrived for the instrument at this time or later, and left no record. */
+    public boolean isUnrecordedSince(int id, long timeNs) {
+        return timeNs <= latestUnrecordedNs && Math.max(1, timeNs) <= rows.get(id, UNRECORDED_NS);
     }
 
     /** When the deciding shard took the input in hand. */
@@ -203,9 +220,12 @@ public final class Arrivals implements Section {
                         && liquid != Instrument.ALWAYS_LIQUID
                         && rows.get(id, LIQUID_NS) > effectiveNs)) {
             state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.TERMS_BEFORE_SPLIT));
+        } else if (mayHaveComeUnrecorded(id, terms, effectiveNs)) {
+            state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.SPLIT_ACROSS_UPGRADE));
         }
         if (!isPriced
                 && (rows.get(id, PRICE_NS) > effectiveNs
+                        || isUnrecordedSince(id, effectiveNs + 1)
                         || (strike != terms.strike() && rows.get(id, PRICE_NS) >= rows.get(id, STRIKE_NS)))) {
             state.doubts.raiseOnInstrument(id, Reason.Cause.UNDATED_PRICE, Phrase.NONE);
         }
@@ -213,6 +233,24 @@ public final class Arrivals implements Section {
             state.instruments.define(
                     id, terms.resized(terms.price(), terms.exactMultiplier(), strike, liquid, terms.deliverable()));
         }
+    }
+
+    /**
+     * Whether new terms, or a delivery on them, may have come before the upgrade. Terms can come ahead of their split, but
+     * a symbol that is as old and agrees with the strike shows that they did not.
+     */
+    private boolean mayHaveComeUnrecorded(int id, Instrument terms, long effectiveNs) {
+        long earliestNs = effectiveNs - Splits.TWINS_APART_NS;
+        if (!isUnrecordedSince(id, earliestNs)) {
+            return false;
+        } else if (terms.liquidQuantity() != Instrument.ALWAYS_LIQUID && rows.get(id, LIQUID_NS) == 0) {
+            return true;
+        } else if (!terms.kind().isOption()) {
+            return false;
+        }
+        OsiSymbol symbol = OsiSymbol.parse(state.names.instruments().nameAt(id, earliestNs));
+        return isUnrecordedSince(id, effectiveNs)
+                || (rows.get(id, STRIKE_NS) == 0 && (symbol == null || !symbol.suits(terms)));
     }
 
     private long unconverted(int id, int field, long present, long effectiveNs, LongUnaryOperator split) {
@@ -234,6 +272,6 @@ public final class Arrivals implements Section {
 
     @Override
     public void restore(ByteReader item) {
-        var _ = rows.restore(item);
+        latestUnrecordedNs = Math.max(latestUnrecordedNs, rows.get(rows.restore(item), UNRECORDED_NS));
     }
 }

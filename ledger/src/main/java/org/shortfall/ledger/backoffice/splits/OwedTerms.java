@@ -26,8 +26,11 @@ import org.shortfall.protocol.ByteWriter;
  * traded it since, as the cash of a closing trade or a delivery outlasts the holding.
  */
 public final class OwedTerms implements Section {
-    /** In place of the time of an action that has none. Any adjustment answers it. */
+    /** In place of the time of an action that has none. Any adjustment answers it that answers no other. */
     static final long UNDATED = 0;
+
+    /** The same for a doubt that no action is behind, such as one of a symbol. Any adjustment answers it. */
+    static final long NO_ACTION = -1;
 
     private static final Reason.Cause CAUSE = Reason.Cause.UNADJUSTED_OPTION;
 
@@ -73,7 +76,7 @@ public final class OwedTerms implements Section {
                 state.doubts.raiseOnInstrument(option, CAUSE, action);
             }
         });
-        if (actionNs != UNDATED) {
+        if (actionNs > UNDATED) {
             state.recentFills
                     .since(actionNs, options)
                     .forEach(trade -> traded(trade.account(), trade.instrument(), trade.timeNs()));
@@ -118,9 +121,9 @@ public final class OwedTerms implements Section {
             Long actionNs = actionsNs(option).floor(effectiveNs);
             if (actionNs != null) {
                 state.gapsInTerms.add(option, actionsNs(option).first(), effectiveNs);
-                owed.byActionNs.remove(actionNs);
             }
-            owed.byActionNs.remove(UNDATED);
+            owed.byActionNs.remove(actionNs == null ? UNDATED : actionNs);
+            owed.byActionNs.remove(NO_ACTION);
         }
         if (owed == null || owed.byActionNs.isEmpty()) {
             end(option);

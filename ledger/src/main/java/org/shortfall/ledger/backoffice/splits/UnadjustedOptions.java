@@ -164,7 +164,7 @@ public final class UnadjustedOptions implements Section {
         if (owesForEachAction()) {
             BitSet only = new BitSet();
             only.set(option);
-            state.owedTerms.add(only, OwedTerms.UNDATED, why);
+            state.owedTerms.add(only, OwedTerms.NO_ACTION, why);
         } else {
             state.doubts.raiseOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION, why);
         }
