@@ -53,13 +53,17 @@ final class AnswerText {
                 .forEach(reason -> out.println(TextTable.printable("  " + reason.flag() + ": " + reason.message())));
     }
 
-    /** A feed that is not running has named none of its instruments, and a list of them all would bury that cause. */
+    /**
+     * A feed that is not running has named none of its instruments, and a list of them all would bury that cause. Notes
+     * would bury any flag, and {@link #oldestManualPrice} sums them up.
+     */
     private static Stream<Reason> worthReading(List<Reason> reasons) {
         Set<String> lateFeeds = reasons.stream()
                 .filter(reason -> reason.cause() == Reason.Cause.LATE_FEED)
                 .map(Reason::feed)
                 .collect(Collectors.toSet());
         return reasons.stream()
+                .filter(reason -> reason.flag() != Reason.Flag.NOTE)
                 .filter(reason -> reason.cause() != Reason.Cause.NEVER_PRICED || !lateFeeds.contains(reason.feed()));
     }
 

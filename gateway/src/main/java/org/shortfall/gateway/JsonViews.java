@@ -119,7 +119,7 @@ public final class JsonViews {
     public static JsonObject forecast(Forecast forecast) {
         return Json.fieldsOf(forecast)
                 .with("stale", forecast.actual().stale())
-                .with("reasons", reasons(forecast.actual().staleReasons()));
+                .with("reasons", reasons(forecast.actual().reasonsOfAges()));
     }
 
     public static JsonObject movement(Movement movement) {

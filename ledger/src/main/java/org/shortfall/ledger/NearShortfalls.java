@@ -12,7 +12,7 @@ record NearShortfalls(BigDecimal share, Book.Listener found) implements Book.Lis
         Margin margin = value.margin();
         if (margin.excess().compareTo(share.multiply(margin.requirement())) < 0) {
             found.valued(account, value);
-        } else if (!margin.reasons().isEmpty() || !value.staleReasons().isEmpty()) {
+        } else if (!margin.reasons().isEmpty() || !value.staleDoubts().isEmpty()) {
             found.flagged(account, value);
         }
     }

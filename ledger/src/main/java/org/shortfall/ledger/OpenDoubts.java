@@ -107,7 +107,9 @@ public final class OpenDoubts {
             own = state.doubts.onAccounts.all();
             waiting = state.suspense.size();
             suspended = state.suspense.oldest(query.limit(), state.instruments::isListed);
-            onInstruments.addAll(state.doubts.onInstruments.all());
+            state.doubts.onInstruments.all().stream()
+                    .filter(doubt -> doubt.reason().flag() != Reason.Flag.NOTE)
+                    .forEach(onInstruments::add);
             state.doubts.ofGaps.all().forEach(gap -> gaps.add(ofGap(gap)));
             local.all().stream()
                     .distinct()

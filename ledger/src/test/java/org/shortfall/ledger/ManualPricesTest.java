@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
@@ -74,6 +75,44 @@ class ManualPricesTest {
         assertThat(staleReasons()).hasSize(1);
         market.tick("X=100");
         assertThat(staleReasons()).isEmpty();
+    }
+
+    @Test
+    void aPriceIsDatedInItsHoldersAnswersUntilItIsStale() {
+        market.define("Y kind=stock price=100");
+        String other = market.open("rules", "Y=1");
+        market.waitHours(0);
+        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo((market.nowS + 300) * SECOND);
+        market.waitHours(0.1);
+        assertThat(notes(holder)).singleElement().asString().contains("X: ", "by hand", "2027-02-19T12:00:00Z");
+        assertThat(notes(other)).isEmpty();
+        assertThat(staleReasons()).isEmpty();
+        assertThat(market.margin(holder).incomplete()).isFalse();
+
+        market.desk.restart();
+        assertThat(notes(holder)).hasSize(1);
+        market.waitHours(96);
+        assertThat(notes(holder)).isEmpty();
+        assertThat(staleReasons()).hasSize(1);
+        market.desk.tick("X", "100", market.nowS - HOUR_S);
+        assertThat(notes(holder)).singleElement().asString().contains("2027-02-23T11:06:00Z");
+        assertThat(staleReasons()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a price by hand is not stale for two weekdays, where the promise is 250 ms",
+            withExceptions = AssertionError.class)
+    void aPriceIsStaleAfterASecond() {
+        market.waitHours(0);
+        market.waitHours(1.0 / HOUR_S);
+        assertThat(staleReasons()).isNotEmpty();
+    }
+
+    private List<String> notes(String account) {
+        return market.desk.rig.read(account).notes().stream()
+                .map(Reason::message)
+                .toList();
     }
 
     @Test

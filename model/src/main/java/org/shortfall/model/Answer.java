@@ -9,13 +9,27 @@ import java.util.stream.Stream;
  *
  * @param priceAgeMs an upper bound on the age of the prices behind it, or {@link #UNKNOWN_AGE}
  * @param staleReasons why it is stale; see {@link #reasons} for those of both flags
+ * @param notes the dates of the prices set by hand that it uses, which {@code priceAgeMs} does not cover
  */
-public record Answer(String account, Margin margin, Tag tag, int priceAgeMs, boolean stale, List<Reason> staleReasons) {
+public record Answer(
+        String account,
+        Margin margin,
+        Tag tag,
+        int priceAgeMs,
+        boolean stale,
+        List<Reason> staleReasons,
+        List<Reason> notes) {
     public static final int UNKNOWN_AGE = Integer.MAX_VALUE;
 
     public Answer {
         staleReasons = List.copyOf(staleReasons);
         stale |= !staleReasons.isEmpty();
+        notes = List.copyOf(notes);
+    }
+
+    /** @param ofAges why it is stale, and then any notes */
+    public Answer(String account, Margin margin, Tag tag, int priceAgeMs, boolean stale, List<Reason> ofAges) {
+        this(account, margin, tag, priceAgeMs, stale, Reason.withoutNotes(ofAges), Reason.notesOf(ofAges));
     }
 
     public Answer(String account, Margin margin, Tag tag, int priceAgeMs, boolean stale) {
@@ -32,18 +46,23 @@ public record Answer(String account, Margin margin, Tag tag, int priceAgeMs, boo
         return new Answer(account, margin, tag, UNKNOWN_AGE, List.of(Reason.of(Reason.Cause.PAST)));
     }
 
-    /** Why it is incomplete, and then why it is stale. Empty if a desk may act on it. */
+    /** Why it is incomplete, then why it is stale, and then its notes. */
     public List<Reason> reasons() {
-        return staleReasons.isEmpty()
+        List<Reason> ofAges = reasonsOfAges();
+        return ofAges.isEmpty()
                 ? margin.reasons()
-                : Stream.concat(margin.reasons().stream(), staleReasons.stream())
-                        .toList();
+                : Stream.concat(margin.reasons().stream(), ofAges.stream()).toList();
+    }
+
+    /** Why it is stale, and then its notes. */
+    public List<Reason> reasonsOfAges() {
+        return Reason.join(staleReasons, notes);
     }
 
     /** The same answer once more time has passed, such as the time that a call took. */
     public Answer agedBy(long elapsedMs) {
         int ageMs = (int) Math.min(UNKNOWN_AGE, priceAgeMs + elapsedMs);
-        return new Answer(account, margin, tag, ageMs, stale, Reason.atAge(ageMs, staleReasons));
+        return new Answer(account, margin, tag, ageMs, stale, Reason.atAge(ageMs, staleReasons), notes);
     }
 
     /** A list that is yet to be made stays so. */

@@ -35,7 +35,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         /** The age can't be vouched for. Sites may differ. */
         STALE,
         /** The value is in doubt. Every site says the same at a tag. */
-        INCOMPLETE;
+        INCOMPLETE,
+        /** It sets no flag, and tells of a price that {@link Answer#priceAgeMs} does not cover. */
+        NOTE;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);
@@ -119,7 +121,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         FORGOTTEN_IN_DOUBT(
                 Flag.INCOMPLETE,
                 true,
-                "a contract that it held was in doubt when it was forgotten: reconcile a later statement");
+                "a contract that it held was in doubt when it was forgotten: reconcile a later statement"),
+        HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -218,7 +221,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         return (names.isEmpty() ? "" : names + ": ") + cause.meaning + (detail.isEmpty() ? "" : " (" + detail + ")");
     }
 
-    /** The first list and then what the second adds, up to {@link #MOST_PER_FLAG}. Both are for the same flag. */
+    /** The first list and then what the second adds, up to {@link #MOST_PER_FLAG}. Both are for the same flag, or the second has notes. */
     public static List<Reason> join(List<Reason> first, List<Reason> second) {
         if (second.isEmpty() || first.size() == MOST_PER_FLAG) {
             return first;
@@ -247,6 +250,21 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                         .limit(MOST_PER_FLAG)
                         .sorted())
                 .toList();
+    }
+
+    /** Splits the reasons about a value's ages, whose notes come last. Most have none, and that costs nothing. */
+    public static List<Reason> withoutNotes(List<Reason> reasons) {
+        int end = reasons.size();
+        while (end > 0 && reasons.get(end - 1).flag() == Flag.NOTE) {
+            end--;
+        }
+        return end == reasons.size() ? reasons : reasons.subList(0, end);
+    }
+
+    /** What {@link #withoutNotes} leaves out. */
+    public static List<Reason> notesOf(List<Reason> reasons) {
+        int from = withoutNotes(reasons).size();
+        return from == reasons.size() ? List.of() : reasons.subList(from, reasons.size());
     }
 
     public static boolean anySets(Flag flag, List<Reason> reasons) {

@@ -76,6 +76,7 @@ public enum RuleChange {
     // Prices and marks.
     OPTIONS_PRICED_AT_THE_MARKS(V5, "An option is priced at each epoch's marks, and no longer within bands."),
     ONE_GATE_FOR_MARKS(V5, "Every mark is judged and dated, whichever input set it."),
+    HAND_PRICES_ARE_DATED(V5, "An answer gives the date of each price by hand that is over five minutes old."),
     TWO_WEEKDAYS_BY_HAND(V5, "A price that is set by hand turns stale after two weekdays, and no longer four days."),
 
     // Terms.

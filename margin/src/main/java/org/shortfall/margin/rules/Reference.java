@@ -77,7 +77,9 @@ public final class Reference {
         Margin margin = Rules.margin(converted, holdings.houseMultiplier(), holdings.incomplete(), overridden);
         List<Reason> own = Reason.join(holdings.doubts(), Tie.reasons(holdings.ties(), market::doubts));
         Valuation valuation = new Valuation(margin, feedMask)
-                .withReasons(reasons(own, Reason.Flag.INCOMPLETE), reasons(List.of(), Reason.Flag.STALE));
+                .withReasons(
+                        reasons(own, Reason.Flag.INCOMPLETE),
+                        Reason.join(reasons(List.of(), Reason.Flag.STALE), reasons(List.of(), Reason.Flag.NOTE)));
         return new Breakdown(valuation, positions, byRules, classes, groups, scans, converted);
     }
 

@@ -68,14 +68,14 @@ public final class AnswerRows {
 
     public void set(int row, Answer answer) {
         margins.set(row, answer.margin());
-        margins.setStaleReasons(row, answer.staleReasons());
+        margins.setStaleReasons(row, answer.reasonsOfAges());
         complete(row, answer.tag(), answer.priceAgeMs(), answer.stale());
     }
 
     /** Makes an answer of a row whose margin has been set. */
     public void complete(int row, Tag tag, int priceAgeMs, List<Reason> staleReasons) {
         margins.setStaleReasons(row, staleReasons);
-        complete(row, tag, priceAgeMs, !staleReasons.isEmpty());
+        complete(row, tag, priceAgeMs, !Reason.withoutNotes(staleReasons).isEmpty());
     }
 
     /** The same, if its reasons have been set too. */

@@ -19,6 +19,6 @@ public record Forecast(Answer actual, Margin supposed) implements Valued {
     /** The supposed margin, with the real answer's tag and age. */
     public Answer supposedAnswer() {
         return new Answer(
-                actual.account(), supposed, actual.tag(), actual.priceAgeMs(), actual.stale(), actual.staleReasons());
+                actual.account(), supposed, actual.tag(), actual.priceAgeMs(), actual.stale(), actual.reasonsOfAges());
     }
 }

@@ -90,7 +90,7 @@ public final class Answers {
                     value.margin(),
                     value.tag(),
                     ageMs,
-                    staleReasons(ageMs, value.feeds(), value.staleReasons()));
+                    Reason.join(staleReasons(ageMs, value.feeds(), value.staleReasons()), value.notes()));
         }
 
         List<Answer> answers(List<TaggedValuation> values) {
@@ -139,7 +139,7 @@ public final class Answers {
             List<Reason> stale = value.staleReasons();
             return !value.margin().reasons().isEmpty()
                     || (!stale.isEmpty() && stale.getFirst().cause() != Reason.Cause.LATE_TICK)
-                    || !answer(value).reasons().isEmpty();
+                    || answer(value).stale();
         }
 
         /** No accounts, with the age of the oldest of the feeds that accounts depend on, and these doubts about their marks. */

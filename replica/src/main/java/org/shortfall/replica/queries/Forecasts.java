@@ -39,7 +39,8 @@ record Forecasts(AccountCopy copy) {
                         actual.margin(),
                         feeds,
                         copy.tag(),
-                        Reason.join(actual.staleReasons(), supposed.staleReasons()))),
+                        Reason.join(actual.staleDoubts(), supposed.staleDoubts()),
+                        Reason.join(Reason.notesOf(actual.staleReasons()), Reason.notesOf(supposed.staleReasons())))),
                 supposed.margin());
     }
 

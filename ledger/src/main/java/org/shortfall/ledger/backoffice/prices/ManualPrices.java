@@ -24,7 +24,7 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
 /**
- * Dates prices, and doubts the age of each that was set by hand, once it is old by the journal's time. The doubts follow
+ * Dates prices, and tells the holders of each that was set by hand: first its date, and once it is old by the journal's time, a doubt. These follow
  * from that time and the prices' dates alone, so it does not matter when a replica looks, as long as it looks in time.
  */
 public final class ManualPrices implements Section {
@@ -33,8 +33,14 @@ public final class ManualPrices implements Section {
 
     private static final long LIFE_BEFORE_VERSION_5_NS = TimeUnit.DAYS.toNanos(4);
 
+    /** Time enough to load prices and read what comes of them. */
+    private static final long JUST_SET_NS = TimeUnit.MINUTES.toNanos(5);
+
     /** Prices grow old on the minute, so that a file of them costs one search and not one each. */
     private static final long STEP_NS = TimeUnit.MINUTES.toNanos(1);
+
+    /** Leaves room to add to a date. */
+    private static final long LATEST_NS = Long.MAX_VALUE / 2;
 
     /** The date of an opening price that an earlier version did not date, as it was on a feed. */
     private static final long UNKNOWN_NS = 1;
@@ -47,9 +53,10 @@ public final class ManualPrices implements Section {
 
     private final BitSet manual = new BitSet();
     private final BitSet undated = new BitSet();
+    private final BitSet noted = new BitSet();
     private final BitSet old = new BitSet();
 
-    /** No price grows old before this. */
+    /** No price is noted or grows old before this. */
     private long nextReviewNs = Long.MAX_VALUE;
 
     ManualPrices(Sections state) {
@@ -70,8 +77,10 @@ public final class ManualPrices implements Section {
 
     /** After a whole snapshot. */
     public void restored() {
-        instruments.forEachListed(
-                id -> old.set(id, classify(id) && state.doubts.isOnInstrument(id, Reason.Cause.OLD_PRICE)));
+        instruments.forEachListed(id -> {
+            old.set(id, classify(id) && state.doubts.isOnInstrument(id, Reason.Cause.OLD_PRICE));
+            noted.set(id, state.doubts.isOnInstrument(id, Reason.Cause.HAND_PRICE));
+        });
         nextReviewNs = Long.MIN_VALUE;
     }
 
@@ -90,6 +99,7 @@ public final class ManualPrices implements Section {
         if (hasOneGate()) {
             openedNs.clear(id);
             undated.clear(id);
+            noted.clear(id);
         }
     }
 
@@ -194,28 +204,50 @@ public final class ManualPrices implements Section {
         boolean isClockCorrected = nowNs < beforeNs || epoch.undateAfterNs() != Epoch.KEEP_DATES;
         if (isClockCorrected || nowNs >= nextReviewNs) {
             nextReviewNs = Long.MAX_VALUE;
-            manual.stream().filter(id -> isClockCorrected || !old.get(id)).forEach(this::review);
+            manual.stream().filter(id -> isClockCorrected || isDue(id)).forEach(this::review);
         }
+    }
+
+    /** Whether time alone may have changed what the holders are told. To tell them again could change its wording. */
+    private boolean isDue(int id) {
+        return !old.get(id) && (!noted.get(id) || hasCome(endOfLifeNs(Math.min(pricedNs(id), LATEST_NS))));
     }
 
     private void review(int id) {
         boolean isOpeningPrice = state.adjustments.of(id).override() == null && isOpeningPrice(id);
         long pricedNs = pricedNs(id);
-        long oldFromNs = Math.ceilDiv(endOfLifeNs(Math.min(pricedNs, Long.MAX_VALUE / 2)), STEP_NS) * STEP_NS;
         if (isOpeningPrice && pricedNs == 0) {
             end(id);
-        } else if (state.calendar.nowNs() < oldFromNs) {
-            nextReviewNs = Math.min(nextReviewNs, oldFromNs);
-            end(id);
+        } else if (hasCome(endOfLifeNs(Math.min(pricedNs, LATEST_NS)))) {
+            tell(id, Reason.Cause.OLD_PRICE, pricedNs);
+        } else if (state.versions.has(RuleChange.HAND_PRICES_ARE_DATED)
+                && state.names.instruments().survives(id)
+                && hasCome(Math.min(pricedNs, LATEST_NS) + JUST_SET_NS)) {
+            tell(id, Reason.Cause.HAND_PRICE, pricedNs);
         } else {
-            old.set(id);
-            state.doubts.raiseOnInstrument(
-                    id,
-                    Reason.Cause.OLD_PRICE,
-                    hasOneGate() && pricedNs <= UNKNOWN_NS
-                            ? Phrase.NONE
-                            : Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
+            end(id);
         }
+    }
+
+    /** If it has not, there will be a review when it does. */
+    private boolean hasCome(long timeNs) {
+        long dueNs = Math.ceilDiv(timeNs, STEP_NS) * STEP_NS;
+        if (state.calendar.nowNs() < dueNs) {
+            nextReviewNs = Math.min(nextReviewNs, dueNs);
+        }
+        return state.calendar.nowNs() >= dueNs;
+    }
+
+    private void tell(int id, Reason.Cause cause, long pricedNs) {
+        boolean isOld = cause == Reason.Cause.OLD_PRICE;
+        end(id, isOld ? noted : old, isOld ? Reason.Cause.HAND_PRICE : Reason.Cause.OLD_PRICE);
+        (isOld ? old : noted).set(id);
+        state.doubts.raiseOnInstrument(
+                id,
+                cause,
+                hasOneGate() && pricedNs <= UNKNOWN_NS
+                        ? Phrase.NONE
+                        : Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
     }
 
     private long endOfLifeNs(long pricedNs) {
@@ -236,9 +268,14 @@ public final class ManualPrices implements Section {
     }
 
     private void end(int id) {
-        if (old.get(id)) {
-            old.clear(id);
-            state.doubts.endOnInstrument(id, Reason.Cause.OLD_PRICE);
+        end(id, noted, Reason.Cause.HAND_PRICE);
+        end(id, old, Reason.Cause.OLD_PRICE);
+    }
+
+    private void end(int id, BitSet told, Reason.Cause cause) {
+        if (told.get(id)) {
+            told.clear(id);
+            state.doubts.endOnInstrument(id, cause);
         }
     }
 
