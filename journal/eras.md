@@ -21,4 +21,4 @@ hold different entries, and a committed prefix need not be the leader's. A lost 
 | Jumping the position too | Positions count inputs, in every file and check |
 
 **Cost.** Terms take 8 bytes more on the wire after a recovery. A disk that held nothing lost is rebuilt all the same, if it is older than the leader's log.
-Of two recoveries, the second must not be attested on a clock that is earlier than the first.
+What holds when a clock is wrong is in [its own note](bugs/second-recovery-on-an-earlier-clock.md).

@@ -8,4 +8,4 @@
   A question that falls between two runs now says to ask another site, and not to try again.
 - **Test:** `RecoveryTest` in `consensus`, and `LostHistoryTest.snapshotsThatARecoveryLostAreNotTakenForTheNewJournals`. The first also covers a worse case, which
   was seen only in the code: with its later terms, the backup could win the election after a power cut.
-- **Cost:** see the design note. A recovery that 0.4.0 made has no era, so backups from before one must not be used.
+- **Cost:** see the design note. A recovery that 0.4.0 made has no era, so [its backups are set aside](unmarked-copies-lose-fills.md).

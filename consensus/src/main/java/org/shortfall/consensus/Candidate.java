@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import org.shortfall.consensus.Message.PreVote;
@@ -37,6 +38,26 @@ record Candidate(int id, int priority, PreVote preVote) {
             return verified;
         }
         return mayElect(candidates.stream().map(c -> c.preVote.trust()).toList()) ? candidates : List.of();
+    }
+
+    /**
+     * The unverified voter whose log alone ends in the latest era, if a sound one has been through another recovery. The eras'
+     * order then rests on two clocks, and either log may be the one that was given up.
+     */
+    static Optional<Candidate> loneClaimant(List<Candidate> electorate) {
+        return electorate.stream()
+                .filter(claimant -> claimant.preVote.trust() != Trust.VERIFIED)
+                .filter(claimant ->
+                        electorate.stream().allMatch(other -> other.equals(claimant) || other.era() < claimant.era()))
+                .filter(claimant -> electorate.stream()
+                        .anyMatch(other -> !other.equals(claimant)
+                                && other.era() != 0
+                                && other.preVote.trust() != Trust.DAMAGED))
+                .findAny();
+    }
+
+    private long era() {
+        return Eras.of(preVote.logEnd().term());
     }
 
     private static long count(List<Trust> voters, Trust trust) {

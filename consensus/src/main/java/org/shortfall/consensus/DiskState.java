@@ -10,5 +10,10 @@ public enum DiskState {
      */
     EMPTY,
     /** The log was cut at a corrupt record. Remembered across restarts until the node is repaired. */
-    DAMAGED
+    DAMAGED,
+    /**
+     * Damaged, and an old copy from a release whose recoveries began no era. Nothing can show that its entries are the shard's, so
+     * it is given up unless an operator attests it.
+     */
+    UNTRACED
 }

@@ -35,6 +35,7 @@ final class Election {
     private @Nullable Ballot ballot;
     private boolean won;
     private int failedBallots;
+    private int claimant = Sequencer.NOBODY;
     private long spokeAt = AwakeClock.NEVER;
 
     /** This node's vote, repeated until the winner is heard from or time runs out. For a later term it is a pledge. */
@@ -81,6 +82,11 @@ final class Election {
         return ballot != null && ballot.term > standing.term() ? ballot.term : 0;
     }
 
+    /** The voter for whose disk the election waits, or {@link Sequencer#NOBODY}. See {@link Candidate#loneClaimant}. */
+    int claimant() {
+        return claimant;
+    }
+
     /** Releases any pledge to this node, made or on its way, for that term or an earlier one. */
     void decline(long term) {
         standing.spendThrough(term);
@@ -122,6 +128,9 @@ final class Election {
             boolean ready = canLead && standing.termIsDurable();
             won = !ready;
             return ready;
+        }
+        if (standing.isUntraced() && peersCanDoWithoutDisk()) {
+            voter.giveUpHistory();
         }
         if (ballot != null) {
             repeat(ballot);
@@ -171,6 +180,11 @@ final class Election {
             enterTerm.accept(pledgedTerm());
         }
         ballot = null;
+    }
+
+    private boolean peersCanDoWithoutDisk() {
+        return partnership.partner() != Sequencer.NOBODY
+                || voter.links().stream().allMatch(link -> link.everHeard() && link.peerTrust() != Trust.DAMAGED);
     }
 
     private boolean hasWinningVotes() {
@@ -250,6 +264,14 @@ final class Election {
             electorate = vouchedPair(self, candidates);
             rank = Candidate.VOUCHER_FIRST;
         }
+        claimant = Candidate.loneClaimant(electorate).map(Candidate::id).orElse(Sequencer.NOBODY);
+        if (claimant != Sequencer.NOBODY) {
+            // If it is the one bad disk, the others have every committed entry.
+            if (claimant == self.id() && standing.trust() == Trust.DAMAGED) {
+                voter.giveUpHistory();
+            }
+            return;
+        }
         Candidate best = electorate.stream().max(rank).orElse(self);
         if (self.preVote().standing() && electorate.contains(self) && best.id() != self.id()) {
             long term = electorate.stream()
@@ -276,7 +298,7 @@ final class Election {
 
     private PreVote ownPreVote(boolean worksWithRecipient) {
         boolean able =
-                worksWithRecipient && standing.floorKnown() && !voter.disk().stalled() && !standing.abstains();
+                worksWithRecipient && standing.floorKnown() && !voter.disk().stalled() && !standing.abstains() && !standing.isUntraced();
         return new PreVote(
                 standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
     }

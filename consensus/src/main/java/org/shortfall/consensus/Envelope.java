@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import org.shortfall.consensus.Message.NewEra;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,7 @@ record Envelope(long linkId, long term, Message message) {
             case SnapshotWanted m -> head(10).numbers(m.afterIndex());
             case HistoryQuery(LogEnd committed) -> head(11).numbers(committed.term(), committed.index());
             case HistoryReply m -> head(12).flag(m.shared());
+            case NewEra _ -> head(13);
             case Chunk m -> head(9).numbers(m.snapshotIndex(), m.offset()).bytes(m.bytes());
         };
         return out.parts();
@@ -126,6 +128,7 @@ record Envelope(long linkId, long term, Message message) {
             case 10 -> new SnapshotWanted(in.number());
             case 11 -> new HistoryQuery(readLogEnd(in));
             case 12 -> new HistoryReply(in.flag());
+            case 13 -> new NewEra();
             default -> throw in.malformed("unknown kind " + kind);
         };
     }

@@ -49,6 +49,10 @@ final class Following {
         this.early = new EarlyAppends(2 * voter.settings().windowBytes());
         this.matchIndex = log.commitIndex();
         this.history = Eras.areOneHistory(log.end(), standing.term()) ? History.SHARED : History.IN_DOUBT;
+        if (standing.isUntraced()) {
+            history = History.GIVEN_UP;
+            voter.giveUpHistory();
+        }
     }
 
     int leader() {
@@ -116,7 +120,7 @@ final class Following {
             history = shared ? History.SHARED : History.GIVEN_UP;
             ackOwed = true;
             if (!shared) {
-                voter.host().onHistoryGivenUp();
+                voter.giveUpHistory();
             }
         }
     }

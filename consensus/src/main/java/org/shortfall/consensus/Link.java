@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import org.shortfall.consensus.Message.NewEra;
 import static org.shortfall.consensus.AwakeClock.MS;
 
 import java.util.random.RandomGenerator;
@@ -157,6 +158,9 @@ final class Link {
                 standing.trust(),
                 saidAble,
                 partnership.pairStateFor(peer)));
+        if (standing.beganEra()) {
+ send(new NewEra());
+}
     }
 
     private boolean isAble() {

@@ -61,6 +61,9 @@ sealed interface Message {
     /** The follower has the log, but can't start from its snapshot at this index, and asks for an offer of a later one. */
     record SnapshotWanted(long afterIndex) implements Message {}
 
+    /** The sender began the era of its term in this boot. It follows each greeting. See {@link Eras}. */
+    record NewEra() implements Message {}
+
     /** A follower whose log is from before a recovery asks whether the leader has its last committed entry. See {@link Eras}. */
     record HistoryQuery(LogEnd committed) implements Message {}
 

@@ -62,6 +62,17 @@ final class Roles {
         election.onNewTerm();
     }
 
+    /** @param unixSeconds the time, or 0 if it is not known */
+    void beginEra(long unixSeconds) {
+        enterTerm(Eras.firstTermAfter(standing.term(), unixSeconds, voter.random()));
+        standing.noteNewEra(true);
+        voter.links().forEach(Link::announce);
+    }
+
+    int claimant() {
+        return election.claimant();
+    }
+
     /** Nothing that the peer's earlier boot said may count from now on: its disk may no longer back it. */
     void onPeerRestarted(int peer) {
         if (pledge != null && pledge.from() == peer) {
@@ -174,7 +185,11 @@ final class Roles {
         boolean canLead =
                 !fetch.installing() && !voter.partnership().hasMadeFinalPromise() && !standing.awaitsFirstState();
         if (isElecting() && election.advance(canLead, following != null)) {
-            takeOffice();
+            if (standing.mayLeadInEra(voter.log().end())) {
+                takeOffice();
+            } else {
+                beginEra(0);
+            }
         }
         voter.partnership().advance(isElecting() ? NOBODY : leader);
     }

@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import org.shortfall.consensus.Message.NewEra;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -278,7 +279,7 @@ public final class Sequencer {
      */
     public void attest(long unixSeconds) {
         if (voter.standing().trust() == Trust.DAMAGED) {
-            roles.enterTerm(Eras.firstTermAfter(term(), unixSeconds));
+            roles.beginEra(unixSeconds);
         }
         if (!voter.standing().verified()) {
             voter.standing().fixFloor();
@@ -361,7 +362,8 @@ public final class Sequencer {
                 }
             }
             case Chunk chunk -> fetch.onChunk(from, chunk);
-            case Vote _, Ack _, FromLeader _ -> {}
+            case NewEra _ when current -> voter.standing().noteNewEra(false);
+            case Vote _, Ack _, FromLeader _, NewEra _ -> {}
         }
     }
 

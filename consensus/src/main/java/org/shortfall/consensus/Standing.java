@@ -22,6 +22,10 @@ final class Standing {
     private long repairWrite;
     private long spentTerm;
     private long pledgedTerm;
+    private long ownEra;
+    private long peersEra;
+    private boolean untraced;
+    private boolean givenUp;
     private boolean floorKnown;
     private Trust trust;
     private boolean retiring;
@@ -54,6 +58,41 @@ final class Standing {
         term = newTerm;
         termBeganAt = clock.now();
         termWrite = writeHardState();
+    }
+
+    /** The present era was begun by this boot, or by a running peer, so no lost history has entries of it. */
+    void noteNewEra(boolean isOwn) {
+        if (isOwn) {
+            ownEra = Eras.of(term);
+        } else {
+            peersEra = Eras.of(term);
+        }
+    }
+
+    boolean beganEra() {
+        return ownEra != 0 && ownEra == Eras.of(term);
+    }
+
+    /** Terms spread from any disk, also from one of a lost history, whose entries would then pass for this log's. */
+    boolean mayLeadInEra(LogEnd end) {
+        long era = Eras.of(term);
+        return era == Eras.of(end.term()) || era == ownEra || era == peersEra;
+    }
+
+    /** See {@link DiskState#UNTRACED}. */
+    void markUntraced() {
+        untraced = true;
+    }
+
+    boolean isUntraced() {
+        return untraced;
+    }
+
+    /** Returns whether that is news. */
+    boolean giveUp() {
+        boolean isNews = !givenUp;
+        givenUp = true;
+        return isNews;
     }
 
     long termAgeNs() {
@@ -113,6 +152,7 @@ final class Standing {
         check(floorKnown, "a node would be verified before it knows its term floor");
         boolean wasDamaged = trust == Trust.DAMAGED;
         trust = Trust.VERIFIED;
+        untraced = false;
         if (wasDamaged) {
             repairWrite = writeHardState();
         }

@@ -25,6 +25,11 @@ public final class StartState {
         fold.accept(record);
     }
 
+    /** Whether the records say that the disk has lost something, and has not been repaired. */
+    public boolean isDamaged() {
+        return fold.damaged();
+    }
+
     Snapshot snapshot() {
         return snapshot;
     }

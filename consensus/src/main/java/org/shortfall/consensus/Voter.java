@@ -15,7 +15,8 @@ record Voter(
         List<Link> links,
         Partnership partnership,
         FailureDetector detector,
-        Reads reads) {
+        Reads reads,
+        RandomGenerator random) {
 
     static Voter start(
             Settings settings, DiskState found, StartState start, RandomGenerator random, Host host, long nowNs) {
@@ -24,6 +25,9 @@ record Voter(
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
         Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
+        if (found == DiskState.UNTRACED) {
+ standing.markUntraced();
+}
         if (fold.needsReset()) {
             disk.reset(log.lastIndex() + 1);
         }
@@ -43,7 +47,8 @@ record Voter(
                 links,
                 partnership,
                 new FailureDetector(clock),
-                new Reads(host, clock, log));
+                new Reads(host, clock, log),
+ random);
     }
 
     int self() {
@@ -57,6 +62,12 @@ record Voter(
             }
         }
         throw new IllegalArgumentException("voter " + peer + " is not a peer of voter " + self());
+    }
+
+    void giveUpHistory() {
+        if (standing.giveUp()) {
+            host.onHistoryGivenUp();
+        }
     }
 
     void becomeVerified(String how) {

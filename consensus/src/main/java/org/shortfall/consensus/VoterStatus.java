@@ -121,6 +121,11 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (voter.standing().awaitsFirstState() && voter.standing().verified()) {
             return "a peer or the parent shard to give it the accounts: a forked shard never begins without them";
         }
+        if (roles.claimant() != NOBODY) {
+            return ("an operator: only %1$s's disk has been through the recovery with the latest time, and a clock may have been wrong."
+                            + " If that disk is from before the shard's last recovery, start %1$s with an empty folder; otherwise attest it")
+                    .formatted(voter.host().nameOf(roles.claimant()));
+        }
         long damaged =
                 links.stream().filter(link -> link.peerTrust() == Trust.DAMAGED).count()
                         + (voter.standing().trust() == Trust.DAMAGED ? 1 : 0);

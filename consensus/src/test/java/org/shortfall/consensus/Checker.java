@@ -25,6 +25,11 @@ final class Checker {
         terms.add(term);
     }
 
+    /** For a recovery by release 0.4.0, which used the lost terms again. */
+    void forgetLeaders() {
+        leaders.clear();
+    }
+
     void synced(int node, byte[] record) {
         if (LogRecord.decode(ByteBuffer.wrap(record)) instanceof LogRecord.Appended(Entry entry, long _)) {
             syncedAt.merge(new LogEnd(entry.term(), entry.index()), 1 << node, (a, b) -> a | b);

@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.consensus.SimCluster.A;
 import static org.shortfall.consensus.SimCluster.B;
@@ -55,6 +56,90 @@ class RecoveryTest {
         requireItLosesTo(backup);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 300})
+    void aDiskOfAFirstRecoveryIsNoPartOfASecondOnAnEarlierClock(int since) {
+        SimDisk backup = recoverTwice(NOW_S + 3600, NOW_S);
+        save(since);
+        long saved = cluster.node(C).appliedIndex;
+        cluster.restartWith(A, backup);
+        requireOneState(saved);
+        assertThat(cluster.disks[A]).isNotSameAs(backup);
+    }
+
+    @Test
+    void twoRecoveriesFromOneBackupOnClocksThatAreBehindItDiffer() {
+        loseAAndB(0, 10);
+        recover(NOW_S + 3600);
+        SimDisk backup = recoverTwice(NOW_S, NOW_S + 60);
+        save(300);
+        long saved = cluster.node(C).appliedIndex;
+        cluster.restartWith(A, backup);
+        requireOneState(saved);
+        assertThat(cluster.disks[A]).isNotSameAs(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatAloneClaimsTheLatestRecoveryIsNotElected(boolean whilePaired) {
+        SimDisk lost = recoverTwice(NOW_S + 3600, NOW_S);
+        long saved = bringBack(lost, whilePaired);
+        assertThat(cluster.acceptsWrites()).isFalse();
+        assertThat(cluster.status(C).waitingFor()).contains("member 0", "recovery");
+
+        cluster.restartWith(A, SimDisk.empty());
+        requireOneState(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ifItIsKnownToBeRestoredItIsSetAside(boolean whilePaired) {
+        SimDisk backup = recoverTwice(NOW_S + 3600, NOW_S);
+        backup.found = DiskState.DAMAGED;
+        requireOneState(bringBack(backup, whilePaired));
+        assertThat(cluster.disks[A]).isNotSameAs(backup);
+    }
+
+    /** Release 0.4.0 recovered with no era, which is what attesting the disks as intact does. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "8, false", "8, true"})
+    void aBackupFromBeforeARecoveryWithNoEraIsSetAside(int lostTerms, boolean coldStart) {
+        SimDisk backup = loseAAndB(lostTerms, 100);
+        backup.found = DiskState.UNTRACED;
+        cluster.checker.forgetLeaders();
+        cluster.restartWith(A, new SimDisk());
+        cluster.restartWith(B, new SimDisk());
+        cluster.restart(C);
+        cluster.runMs(2000);
+        save(5);
+        long saved = cluster.node(C).appliedIndex;
+        if (coldStart) {
+            cluster.restart(B);
+            cluster.restart(C);
+        }
+        cluster.restartWith(A, backup);
+        requireOneState(saved);
+        assertThat(cluster.disks[A]).isNotSameAs(backup);
+    }
+
+    @Test
+    void theShardCanStillBeRecoveredFromSuchABackup() {
+        SimDisk backup = loseAAndB(0, 100);
+        long saved = cluster.checker.commitIndex();
+        backup.found = DiskState.UNTRACED;
+        cluster.disks[C] = backup;
+        recover(NOW_S);
+        requireOneState(saved);
+        assertThat(cluster.disks[C]).isSameAs(backup);
+    }
+
+    @Test
+    void aRecoveryIsNamedByItsTime() {
+        loseAAndB(0, 10);
+        recover(NOW_S);
+        assertThat(cluster.sequencer(C).era()).isEqualTo(NOW_S);
+    }
+
     @Test
     void aDiskThatHoldsNothingLostIsKept() {
         cluster.started();
@@ -64,6 +149,36 @@ class RecoveryTest {
         cluster.restartWith(A, backup);
         requireOneState(cluster.node(C).appliedIndex);
         assertThat(cluster.disks[A]).isSameAs(backup);
+    }
+
+    /** The second is from the same disk as the first. Returns a disk of the history in between. */
+    private SimDisk recoverTwice(long firstSeconds, long secondSeconds) {
+        loseAAndB(0, 10);
+        SimDisk old = cluster.disks[C].copy();
+        recover(firstSeconds);
+        save(100);
+        SimDisk lost = cluster.disks[A].copy();
+        cluster.crash(A, B, C);
+        cluster.disks[C] = old;
+        recover(secondSeconds);
+        return lost;
+    }
+
+    /** A starts with this disk, as one of a pair or after a power cut. Returns the last entry that was saved before. */
+    private long bringBack(SimDisk disk, boolean whilePaired) {
+        if (whilePaired) {
+            cluster.crash(B);
+            cluster.runMs(12_000);
+        }
+        save(5);
+        long saved = cluster.node(C).appliedIndex;
+        if (!whilePaired) {
+            cluster.restart(B);
+            cluster.restart(C);
+        }
+        cluster.restartWith(A, disk);
+        cluster.runMs(2000);
+        return saved;
     }
 
     private void requireItLosesTo(SimDisk backup) {

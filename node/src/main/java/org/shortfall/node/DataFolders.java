@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import java.util.function.Consumer;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
@@ -52,11 +53,10 @@ final class DataFolders {
         if (historyMib != null) {
             options = options.withHistoryBytes(historyMib * 1024L * 1024L);
         }
-        return DataFolder.open(
-                FileDisk.open(cluster.dataFolder(node)),
-                identity(cluster, node),
-                options,
-                event -> LOG.error("{} {}", node.name(), event));
+        Consumer<String> events = event -> LOG.error("{} {}", node.name(), event);
+        DataFolder folder = DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options, events);
+        folder.keepHighWaterIn(FileDisk.open(cluster.path()), events);
+        return folder;
     }
 
     /** Gives the empty folder of a forked shard's node its parent's state, if that can be had now. */

@@ -94,7 +94,7 @@ public final class Backup {
         }
     }
 
-    private static JournalReader.End endOfJournal(Disk disk) {
+    static JournalReader.End endOfJournal(Disk disk) {
         List<Segment> newest = Segment.holdingAllAfter(Long.MAX_VALUE, Segment.list(disk));
         if (newest.isEmpty()) {
             throw new DamagedFileException("The journal in " + disk + " is missing or damaged");

@@ -1,17 +1,53 @@
 package org.shortfall.storage;
 
 /**
- * An empty file in a backup. A folder that has it lacks all that its node has acknowledged since, so it starts as a damaged one.
+ * An empty file in a backup, or in a folder that was found to be an old copy. A folder that has it lacks all that its node has acknowledged since, so it starts as a damaged one.
  * The node records that in its journal, and the marker then goes.
  */
 final class BackupMarker {
     private static final String NAME = "backup";
+
+    /** Beside it, for a copy from release 0.4.0 or earlier, whose recoveries left no trace. It stays until the folder is repaired. */
+    private static final String UNTRACED = "backup-untraced";
 
     private BackupMarker() {}
 
     static void write(Disk disk) {
         try (PendingFile file = new PendingFile(disk, NAME)) {
             file.publish();
+        }
+    }
+
+    /** Release 0.4.0 wrote no marker. But its backups lack the lock's file, and the blank space after their journal's end. */
+    static boolean isMissingFrom(Disk disk) {
+        try {
+            if (!disk.isKnownToBeUnused() || HighWater.startsOf(disk) > 0 || disk.exists(NAME)) {
+                return false;
+            }
+            JournalReader.End end = Backup.endOfJournal(disk);
+            return end.segment().size() == Block.offsetOf(end.place());
+        } catch (DamagedFileException _) {
+            return false;
+        }
+    }
+
+    /** For a folder that turns out to be a copy. */
+    static void add(Disk disk) {
+        if (!disk.exists(NAME)) {
+            if (HighWater.startsOf(disk) == 0 && !isUntraced(disk)) {
+                disk.create(UNTRACED).close();
+            }
+            write(disk);
+        }
+    }
+
+    static boolean isUntraced(Disk disk) {
+        return disk.exists(UNTRACED);
+    }
+
+    static void forgetUntraced(Disk disk) {
+        if (isUntraced(disk)) {
+            disk.delete(UNTRACED);
         }
     }
 
@@ -28,6 +64,6 @@ final class BackupMarker {
                 : new Recovery(
                         found.journal(),
                         Recovery.Condition.DAMAGED,
-                        disk + " was restored from a backup, so it counts as damaged until it has caught up");
+                        disk + " is a backup or an older copy, so it counts as damaged until it has caught up");
     }
 }

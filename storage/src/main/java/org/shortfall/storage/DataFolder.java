@@ -20,9 +20,10 @@ public final class DataFolder implements AutoCloseable {
     private final StorageOptions options;
     private final SegmentSupply supply;
     private final @Nullable Archiver archive;
+    private @Nullable HighWater highWater;
 
     private DataFolder(
-            Disk disk, Disk.Lock lock, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
+            Disk disk, Disk.Lock lock, boolean isUnmarkedBackup, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
         this.disk = disk;
         this.lock = lock;
         this.options = options;
@@ -33,7 +34,8 @@ public final class DataFolder implements AutoCloseable {
             SetAside.DAMAGED.condemn(disk);
         }
         SetAside.finish(disk, events);
-        if (!disk.exists(IdentityFile.NAME)) {
+        boolean isNew = !disk.exists(IdentityFile.NAME);
+        if (isNew) {
             create(disk, identity, supply);
         }
         this.origin = IdentityFile.readOwn(disk, identity).origin();
@@ -43,6 +45,9 @@ public final class DataFolder implements AutoCloseable {
             throw new StorageException(disk + " has not fetched its parent shard's state yet");
         }
         PendingFile.deleteLeftovers(disk);
+        if (isUnmarkedBackup && !isNew) {
+ BackupMarker.add(disk);
+}
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
         Supplier<Disk> archiveDisk = options.archive();
@@ -76,13 +81,29 @@ public final class DataFolder implements AutoCloseable {
      * @param events hears what was set aside, for the operator's log
      */
     public static DataFolder open(Disk disk, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
+        boolean isUnmarkedBackup = BackupMarker.isMissingFrom(disk);
         Disk.Lock lock = disk.lock();
         try {
-            return new DataFolder(disk, lock, identity, options, events);
+            return new DataFolder(disk, lock, isUnmarkedBackup, identity, options, events);
         } catch (RuntimeException e) {
             lock.close();
             throw e;
         }
+    }
+
+    /** Call before the journal is recovered. A file in that other folder then shows if this one is ever replaced by an older copy. */
+    public void keepHighWaterIn(Disk outside, Consumer<String> events) {
+        highWater = new HighWater(disk, outside, IdentityFile.read(disk).identity(), events);
+    }
+
+    /** Whether it is a copy from a release whose recoveries left no trace, and has not been repaired since. */
+    public boolean isUntraced() {
+        return BackupMarker.isUntraced(disk);
+    }
+
+    /** Call when a start finds the folder sound. */
+    public void onFoundSound() {
+        BackupMarker.forgetUntraced(disk);
     }
 
     public Origin origin() {
@@ -120,8 +141,17 @@ public final class DataFolder implements AutoCloseable {
     public Recovery recoverJournal(long snapshotIndex, Executor background, Consumer<JournalRecord> consumer) {
         boolean received = SnapshotFile.list(disk).stream()
                 .anyMatch(file -> file.received() && file.id().index() == snapshotIndex);
-        return BackupMarker.applyTo(
-                new JournalRecovery(disk, supply, background, consumer).recover(snapshotIndex, received), disk);
+        Recovery found = new JournalRecovery(disk, supply, background, consumer).recover(snapshotIndex, received);
+        if (highWater != null) {
+            Journal.Start end = found.journal().start();
+            boolean isKnownToBeEmpty = origin == Origin.REBUILT && end.state() == null;
+            if (highWater.isPast(end) && !isKnownToBeEmpty) {
+                BackupMarker.add(disk);
+            }
+            highWater.begin();
+            found.journal().reportSyncsTo(highWater);
+        }
+        return BackupMarker.applyTo(found, disk);
     }
 
     /**
@@ -176,7 +206,11 @@ public final class DataFolder implements AutoCloseable {
     /** Unlocks the folder. Close the journal first. */
     @Override
     public void close() {
-        lock.close();
+        try (lock) {
+            if (highWater != null) {
+                highWater.close();
+            }
+        }
     }
 
     private Retention retention(long budgetBytes) {

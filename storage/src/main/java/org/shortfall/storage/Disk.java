@@ -38,6 +38,11 @@ public interface Disk {
     /** Claims the folder for this process, or fails if it is claimed already. */
     Lock lock();
 
+    /** Whether no process has ever locked it. */
+    default boolean isKnownToBeUnused() {
+ return false;
+}
+
     /** A claim on a folder. It also ends with the process. */
     interface Lock extends AutoCloseable {
         @Override

@@ -138,6 +138,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public boolean isKnownToBeUnused() {
+ return !exists(LOCK_FILE);
+}
+
+    @Override
     public String toString() {
         return folder.toString();
     }

@@ -17,9 +17,11 @@ public final class Journal implements AutoCloseable {
 
     private final SegmentSupply supply;
     private final Executor background;
+    private final Start start;
     private ByteBuffer group = ByteBuffer.allocate(FIRST_BUFFER_BYTES);
     private ByteBuffer pages = ByteBuffer.allocateDirect(FIRST_BUFFER_BYTES);
     private boolean hasUnsynced;
+    private @Nullable HighWater highWater;
     private SegmentHeader summary;
     private @Nullable ByteBuffer state;
     private @Nullable Runnable onStateSaved;
@@ -40,6 +42,7 @@ public final class Journal implements AutoCloseable {
             @Nullable ByteBuffer state) {}
 
     Journal(Start start, SegmentSupply supply, Executor background) {
+        this.start = start;
         this.supply = supply;
         this.background = background;
         this.summary = start.summary();
@@ -70,6 +73,15 @@ public final class Journal implements AutoCloseable {
             sync();
             task.run();
         }
+    }
+
+    /** Where it ended when it was opened. */
+    Start start() {
+        return start;
+    }
+
+    void reportSyncsTo(HighWater mark) {
+        highWater = mark;
     }
 
     /** The task runs when the next state is durable. */
@@ -125,6 +137,9 @@ public final class Journal implements AutoCloseable {
             }
             hasUnsynced = false;
             place += blocks;
+            if (highWater != null) {
+ highWater.onSynced(segment.number(), place);
+}
             if (endsSegment) {
                 roll();
             } else if (!nextRequested && endBytes >= plannedBytes / 4) {

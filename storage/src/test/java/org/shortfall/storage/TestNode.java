@@ -40,7 +40,15 @@ final class TestNode implements AutoCloseable {
     long state;
 
     TestNode(Disk disk, StorageOptions options) {
+        this(disk, options, null);
+    }
+
+    /** @param outside where it keeps its high-water mark, or null for nowhere */
+    TestNode(Disk disk, StorageOptions options, Disk outside) {
         folder = DataFolder.open(disk, IDENTITY, options, events::add);
+        if (outside != null) {
+            folder.keepHighWaterIn(outside, events::add);
+        }
         folder.archiveOn(Runnable::run, _ -> {}, failure -> {
             throw failure;
         });

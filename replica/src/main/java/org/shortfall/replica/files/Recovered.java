@@ -34,6 +34,11 @@ public record Recovered(Snapshot snapshot, StartState log, DiskState disk, Journ
         } else if (folder.origin() == Origin.REBUILT && !hasState[0]) {
             disk = DiskState.EMPTY;
         }
+        if (disk == DiskState.INTACT && !log.isDamaged()) {
+            folder.onFoundSound();
+        } else if (folder.isUntraced()) {
+            disk = DiskState.UNTRACED;
+        }
         return new Recovered(snapshot, log, disk, recovery.journal());
     }
 

@@ -1,0 +1,138 @@
+package org.shortfall.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.storage.TestNode.SMALL;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.storage.Recovery.Condition;
+
+/** Copies of a data folder that this release's `backup` did not make. */
+class OldCopyTest {
+    @TempDir
+    Path data;
+
+    @TempDir
+    Path copy;
+
+    @TempDir
+    Path machine;
+
+    @TempDir
+    Path newMachine;
+
+    @BeforeEach
+    void initialise() {
+        DataFolder.initialise(FileDisk.open(data), TestNode.IDENTITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void aCopyOfARunningNodeIsDamagedOnceThatHasSavedMore(int groups) throws IOException {
+        try (TestNode node = start(data, machine)) {
+            node.write(3);
+            copyFiles(data, copy);
+            node.write(groups);
+        }
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    @Test
+    void soIsACopyOfAStoppedNodeAfterItsFolderWasRebuiltShorter() throws IOException {
+        run(data, machine, 30);
+        copyFiles(data, copy);
+        Files.delete(data.resolve(IdentityFile.NAME));
+        try (TestNode rebuilt = start(data, machine)) {
+            assertThat(rebuilt.recovery.condition()).isEqualTo(Condition.CLEAN);
+            rebuilt.write(1);
+        }
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    @Test
+    void aCopyFromBeforeTheUpgradeIsUntraced() throws IOException {
+        try (TestNode old = new TestNode(FileDisk.open(data), SMALL)) {
+            old.write(3);
+        }
+        copyFiles(data, copy);
+        assertThat(run(data, machine, 1)).isEqualTo(Condition.CLEAN);
+        requireDamagedUntilRecorded(machine, true);
+    }
+
+    @Test
+    void anEarlierReleasesBackupIsKnownOnANewMachine() throws IOException {
+        run(data, machine, 3);
+        Backup.copy(data, copy, history -> history);
+        Files.delete(copy.resolve("backup"));
+        requireDamagedUntilRecorded(newMachine, true);
+    }
+
+    @Test
+    void aFolderThatIsMovedToAnotherMachineAndBackIsSound() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
+        Files.delete(copy.resolve("lock"));
+        assertThat(run(copy, newMachine, 3)).isEqualTo(Condition.CLEAN);
+        assertThat(run(copy, machine, 3)).isEqualTo(Condition.CLEAN);
+    }
+
+    @Test
+    void aMarkThatIsDamagedOrCannotBeKeptStopsNothing() throws IOException {
+        run(data, machine, 3);
+        Files.writeString(machine.resolve("a1.high-water"), "x".repeat(28));
+        assertThat(run(data, machine, 3)).isEqualTo(Condition.CLEAN);
+        Files.createDirectory(newMachine.resolve("a1.high-water"));
+        try (TestNode node = start(data, newMachine)) {
+            node.write(3);
+            assertThat(node.events).singleElement().asString().contains("a1.high-water");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An old copy on another machine has the same bytes as a folder that was moved there",
+            withExceptions = AssertionError.class)
+    void anotherToolsOldCopyIsKnownOnANewMachine() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
+        run(data, machine, 3);
+        assertThat(run(copy, newMachine, 0)).isEqualTo(Condition.DAMAGED);
+    }
+
+    private void requireDamagedUntilRecorded(Path host, boolean untraced) {
+        assertThat(run(copy, host, 0)).isEqualTo(Condition.DAMAGED);
+        try (TestNode node = start(copy, host)) {
+            assertThat(node.recovery.condition()).isEqualTo(Condition.DAMAGED);
+            assertThat(node.folder.isUntraced()).isEqualTo(untraced);
+            node.saveState(1);
+        }
+        assertThat(run(copy, host, 1)).isEqualTo(Condition.CLEAN);
+    }
+
+    private static Condition run(Path folder, Path host, int groups) {
+        try (TestNode node = start(folder, host)) {
+            node.write(groups);
+            return node.recovery.condition();
+        }
+    }
+
+    private static TestNode start(Path folder, Path host) {
+        return new TestNode(FileDisk.open(folder), SMALL, FileDisk.open(host));
+    }
+
+    private static void copyFiles(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.list(from)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.copy(file, to.resolve(file.getFileName()));
+            }
+        }
+    }
+}
