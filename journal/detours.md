@@ -67,4 +67,4 @@ the journal once, as it did before, and a fill takes one far round trip at every
 - If B's is also the only live feed, its ticks cross the far link four times until the hand-over. Four answers in one of two seeds were up to
   11 ms too old at that moment.
 - Two links cut in one direction each can leave a way round in theory, but TCP needs both directions, so none is sought.
-- A link that passes beacons and drops large packets is not noticed.
+- A link that passes beacons and drops large packets is [noticed](bugs/link-drops-large-packets.md) only after two seconds.

@@ -149,6 +149,9 @@ class ForkFilesIT {
             Files.move(scratch.resolve(node), cluster.data(node));
         }
         PARENT.forEach(this::start);
+        Shell.await("its wait", () -> status("a1").explanation().contains("two or more disks are empty or damaged"));
+        attest("a1");
+        attest("b1");
         Shell.await("its ledger", () -> status("a1").explanation().contains("the same slot table"));
         Thread.sleep(1000);
         assertThat(status("a1").gauges()).containsEntry("accounts", (long) ACCOUNTS);

@@ -1,8 +1,8 @@
 package org.shortfall.consensus;
 
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.shortfall.consensus.Message.PreVote;
 
 /**
@@ -50,9 +50,8 @@ record Candidate(int id, int priority, PreVote preVote) {
                 .filter(claimant ->
                         electorate.stream().allMatch(other -> other.equals(claimant) || other.era() < claimant.era()))
                 .filter(claimant -> electorate.stream()
-                        .anyMatch(other -> !other.equals(claimant)
-                                && other.era() != 0
-                                && other.preVote.trust() != Trust.DAMAGED))
+                        .anyMatch(other ->
+                                !other.equals(claimant) && other.era() != 0 && other.preVote.trust() != Trust.DAMAGED))
                 .findAny();
     }
 

@@ -297,8 +297,11 @@ final class Election {
     }
 
     private PreVote ownPreVote(boolean worksWithRecipient) {
-        boolean able =
-                worksWithRecipient && standing.floorKnown() && !voter.disk().stalled() && !standing.abstains() && !standing.isUntraced();
+        boolean able = worksWithRecipient
+                && standing.floorKnown()
+                && !voter.disk().stalled()
+                && !standing.abstains()
+                && !standing.isUntraced();
         return new PreVote(
                 standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
     }

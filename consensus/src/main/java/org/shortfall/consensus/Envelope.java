@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import org.shortfall.consensus.Message.NewEra;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.shortfall.consensus.Message.Heartbeat;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.HistoryQuery;
 import org.shortfall.consensus.Message.HistoryReply;
+import org.shortfall.consensus.Message.NewEra;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.PreVote;
 import org.shortfall.consensus.Message.SnapshotOffer;

@@ -1,6 +1,7 @@
 package org.shortfall.consensus;
 
 import java.util.random.RandomGenerator;
+
 /**
  * A recovery goes on without entries that were committed, so two logs that it has parted don't agree up to their commit indexes. Each
  * recovery therefore begins an era, which is the high bits of every later term. It is the recovery's time, since nobody is left who knows what

@@ -1,10 +1,10 @@
 package org.shortfall.consensus;
 
-import org.shortfall.consensus.Message.NewEra;
 import static org.shortfall.consensus.AwakeClock.MS;
 
 import java.util.random.RandomGenerator;
 import org.shortfall.consensus.Message.Hello;
+import org.shortfall.consensus.Message.NewEra;
 
 /**
  * The conversation with one peer, between one boot of it and this boot of ours.
@@ -159,8 +159,8 @@ final class Link {
                 saidAble,
                 partnership.pairStateFor(peer)));
         if (standing.beganEra()) {
- send(new NewEra());
-}
+            send(new NewEra());
+        }
     }
 
     private boolean isAble() {

@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import org.shortfall.consensus.Message.NewEra;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -11,6 +10,7 @@ import org.shortfall.consensus.Message.ChunkRequest;
 import org.shortfall.consensus.Message.FromLeader;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.HistoryQuery;
+import org.shortfall.consensus.Message.NewEra;
 import org.shortfall.consensus.Message.PreVote;
 import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Vote;

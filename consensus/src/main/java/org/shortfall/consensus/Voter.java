@@ -26,8 +26,8 @@ record Voter(
         LogFold fold = start.fold();
         Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
         if (found == DiskState.UNTRACED) {
- standing.markUntraced();
-}
+            standing.markUntraced();
+        }
         if (fold.needsReset()) {
             disk.reset(log.lastIndex() + 1);
         }
@@ -48,7 +48,7 @@ record Voter(
                 partnership,
                 new FailureDetector(clock),
                 new Reads(host, clock, log),
- random);
+                random);
     }
 
     int self() {

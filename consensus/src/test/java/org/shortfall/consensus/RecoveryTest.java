@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.consensus.SimCluster.A;
 import static org.shortfall.consensus.SimCluster.B;
@@ -9,6 +8,7 @@ import static org.shortfall.consensus.SimCluster.C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A and B are lost with entries that C lacks. The shard is recovered from C, and a copy of a lost disk comes back. */
 class RecoveryTest {

@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-import java.util.function.Consumer;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
@@ -54,7 +54,8 @@ final class DataFolders {
             options = options.withHistoryBytes(historyMib * 1024L * 1024L);
         }
         Consumer<String> events = event -> LOG.error("{} {}", node.name(), event);
-        DataFolder folder = DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options, events);
+        DataFolder folder =
+                DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options, events);
         folder.keepHighWaterIn(FileDisk.open(cluster.path()), events);
         return folder;
     }

@@ -55,5 +55,7 @@ class RecoveryMarkTest {
             assertThat(answer.reasons()).extracting(Reason::cause).contains(Reason.Cause.RECOVERED);
             assertThat(answer.tag().epoch()).isGreaterThan(lostEpoch);
         });
+        assertThat(simulation.status(c).explanation()).contains("the gap 'recovery'");
+        assertThat(simulation.status(c).gauges()).containsEntry("open_recovery", 1L);
     }
 }

@@ -23,7 +23,12 @@ public final class DataFolder implements AutoCloseable {
     private @Nullable HighWater highWater;
 
     private DataFolder(
-            Disk disk, Disk.Lock lock, boolean isUnmarkedBackup, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
+            Disk disk,
+            Disk.Lock lock,
+            boolean isUnmarkedBackup,
+            FolderIdentity identity,
+            StorageOptions options,
+            Consumer<String> events) {
         this.disk = disk;
         this.lock = lock;
         this.options = options;
@@ -46,8 +51,8 @@ public final class DataFolder implements AutoCloseable {
         }
         PendingFile.deleteLeftovers(disk);
         if (isUnmarkedBackup && !isNew) {
- BackupMarker.add(disk);
-}
+            BackupMarker.add(disk);
+        }
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
         Supplier<Disk> archiveDisk = options.archive();

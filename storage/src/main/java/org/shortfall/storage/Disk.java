@@ -40,8 +40,8 @@ public interface Disk {
 
     /** Whether no process has ever locked it. */
     default boolean isKnownToBeUnused() {
- return false;
-}
+        return false;
+    }
 
     /** A claim on a folder. It also ends with the process. */
     interface Lock extends AutoCloseable {

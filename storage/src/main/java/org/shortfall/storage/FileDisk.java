@@ -139,8 +139,8 @@ public final class FileDisk implements Disk {
 
     @Override
     public boolean isKnownToBeUnused() {
- return !exists(LOCK_FILE);
-}
+        return !exists(LOCK_FILE);
+    }
 
     @Override
     public String toString() {

@@ -74,7 +74,8 @@ final class HighWater implements AutoCloseable {
 
     /** Counts this start. Whatever {@link #isPast} showed must be on record by now. */
     void begin() {
-        long next = Math.max(starts, Optional.ofNullable(found).map(Mark::starts).orElse(0L)) + 1;
+        long next =
+                Math.max(starts, Optional.ofNullable(found).map(Mark::starts).orElse(0L)) + 1;
         if (starts == 0) {
             data.create(STARTS + next).close();
         } else {

@@ -138,8 +138,8 @@ public final class Journal implements AutoCloseable {
             hasUnsynced = false;
             place += blocks;
             if (highWater != null) {
- highWater.onSynced(segment.number(), place);
-}
+                highWater.onSynced(segment.number(), place);
+            }
             if (endsSegment) {
                 roll();
             } else if (!nextRequested && endBytes >= plannedBytes / 4) {

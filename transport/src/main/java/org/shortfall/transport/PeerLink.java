@@ -32,6 +32,10 @@ final class PeerLink implements SocketBundle.Owner {
     private static final int URGENT_WINDOW_BYTES = 1 << 20;
     private static final int BULK_WINDOW_BYTES = 16 << 20;
 
+    /** An idle lane is probed more often than this. */
+    private static final long HEARD_WITHIN_NS = 1_000_000_000;
+
+    private final Choke choke = new Choke();
     private final int member;
     private final NodeConfig peer;
     private final NetworkLoop loop;
@@ -106,11 +110,11 @@ final class PeerLink implements SocketBundle.Owner {
     }
 
     boolean sendBulk(Outgoing message) {
-        return isConnected() && bulk.send(message);
+        return isConnected() && !choke.isChoked() && bulk.send(message);
     }
 
     void sendUrgent(Outgoing message) {
-        if (isConnected()) {
+        if (isConnected() && !choke.isChoked()) {
             urgent.send(message);
         }
     }
@@ -143,6 +147,7 @@ final class PeerLink implements SocketBundle.Owner {
         if (isConnected() && silenceNs() > Timing.DEAD_NS) {
             endSession("it has been silent for " + Timing.DEAD_NS / 1_000_000 + " ms");
         }
+        watchBulk();
         urgent.probe();
         bulk.probe();
     }
@@ -168,6 +173,22 @@ final class PeerLink implements SocketBundle.Owner {
     @Override
     public void onMalformedFrame(String problem) {
         endSession("it sent a malformed frame: " + problem);
+    }
+
+    private void watchBulk() {
+        boolean wasChoked = choke.isChoked();
+        choke.onTick(
+                bulk.confirmedSegments(),
+                bulk.hasBacklog(),
+                isConnected() && SocketBundle.nowNs() - urgent.heardNs() < HEARD_WITHIN_NS);
+        if (choke.holdsStaleData()) {
+            endSession("its large packets still don't arrive");
+        } else if (choke.isChoked() && !wasChoked) {
+            LOG.warn(
+                    "Not using the link to {}: small packets arrive, and large ones don't. Check its MTU", peer.name());
+        } else if (wasChoked && !choke.isChoked()) {
+            NetworkLoop.runGuarded(this::onRoom);
+        }
     }
 
     /** Ends the session if the peer has left it, and says whether the greeting belongs to the one that now holds. */
@@ -202,9 +223,13 @@ final class PeerLink implements SocketBundle.Owner {
         session = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         urgent = new SocketBundle(urgentShape, loop, this::deliver, this);
         bulk = new SocketBundle(bulkShape, loop, this::deliver, this);
+        choke.onNewSession(bulk);
     }
 
     private void deliver(byte[] message) {
+        if (Choke.isProbe(message)) {
+            return;
+        }
         if (!hasCarried) {
             hasCarried = true;
             LOG.info("Connected to {}", peer.name());

@@ -25,7 +25,7 @@ public final class PeerMesh implements AutoCloseable {
     public static final int MAX_URGENT_BYTES = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerMesh.class);
-    private static final long TICK_NS = 25_000_000;
+    static final long TICK_NS = 25_000_000;
 
     /** Of sockets that have not greeted. The oldest gives way, so they can neither use up the node's files nor lock a peer out. */
     private static final int MOST_STRANGERS = 256;
@@ -84,7 +84,7 @@ public final class PeerMesh implements AutoCloseable {
     /**
      * Sends a message, which is these parts end to end, in order. They must not change afterwards.
      *
-     * @return false, having sent nothing, if the link is down or full; {@link Listener#onWritable} follows
+     * @return false, having sent nothing, if the link is down, choked or full; {@link Listener#onWritable} follows
      */
     public boolean sendBulk(int member, List<byte[]> parts) {
         Outgoing message = Outgoing.of(parts);

@@ -89,6 +89,14 @@ final class SocketBundle {
         return Arrays.stream(channels).anyMatch(Objects::nonNull);
     }
 
+    boolean hasBacklog() {
+        return bundle.hasBacklog();
+    }
+
+    long confirmedSegments() {
+        return bundle.confirmedSegments();
+    }
+
     long heardNs() {
         return heardNs;
     }

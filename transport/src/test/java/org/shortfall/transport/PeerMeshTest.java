@@ -12,13 +12,16 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.Route;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
 
@@ -126,6 +129,46 @@ class PeerMeshTest {
         thaw.release();
         assertThat(b.lost.take()).isEqualTo(0);
         assertThat(a.writable.take()).isEqualTo(1);
+    }
+
+    /** The replica judges a link by its urgent beacons, and goes round one that passes none. */
+    @ParameterizedTest
+    @CsvSource({"true,false", "false,false", "true,true"})
+    void aLinkThatDropsLargePacketsPassesNothingUntilItIsMended(boolean lossless, boolean lasting) throws Exception {
+        ClusterFolder direct = create("cluster", false);
+        NodeConfig b1 = direct.config().node("b1");
+        try (NarrowPath path = new NarrowPath(b1.peerPort())) {
+            Address narrow = new Address("127.0.0.1", path.port());
+            ClusterFolder folder = new ClusterFolder(
+                    direct.path(), direct.config().withRoutes(List.of(new Route("a", "b1", narrow, narrow))));
+            Member a = new Member(folder, "a1", lossless);
+            Member b = new Member(folder, "b1", lossless);
+            a.writable.take();
+            path.dropsLarge = true;
+            assertThat(a.send(1, new byte[100_000])).isTrue();
+            long giveUpNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+            while (a.send(1, new byte[2])) {
+                assertThat(System.nanoTime()).as("the link is still offered").isLessThan(giveUpNs);
+                Thread.sleep(20);
+            }
+            if (lasting) {
+                a.lost.take();
+                Thread.sleep(500);
+                assertThat(a.send(1, new byte[2])).isFalse();
+            }
+            a.loop.execute(() -> a.mesh.sendUrgent(1, List.of(new byte[3])));
+            Thread.sleep(200);
+            assertThat(b.messages.isEmpty()).isTrue();
+
+            path.dropsLarge = false;
+            while (!a.send(1, new byte[1])) {
+                a.writable.take();
+            }
+            if (lasting) {
+                assertThat(b.messages.take()).hasSize(1);
+            }
+            while (!lasting && b.messages.take().length != 1) {}
+        }
     }
 
     @Test

@@ -92,6 +92,13 @@ public final class StatusReport {
 
     /** What this replica is doing or waiting for, in plain words. */
     public String explanation() {
+        return progress.isRecovering()
+                ? activity()
+                        + "; its shard was recovered from a loss, and its answers are stale until the gap 'recovery' is dismissed"
+                : activity();
+    }
+
+    private String activity() {
         Status core = sequencer.status();
         String waitingFor = core.waitingFor();
         if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
@@ -159,6 +166,7 @@ public final class StatusReport {
         gauges.putAll(history.gauges());
         totals.put("entries", core.commitIndex());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
+        gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
         gauges.put("paired", core.paired() ? 1L : 0L);
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         gauges.put(

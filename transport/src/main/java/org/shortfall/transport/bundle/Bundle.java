@@ -55,6 +55,15 @@ public final class Bundle {
         return true;
     }
 
+    public boolean hasBacklog() {
+        return sender.backlogBytes() > 0;
+    }
+
+    /** How many have arrived, with none missing before them. */
+    public long confirmedSegments() {
+        return sender.confirmedSegments();
+    }
+
     public boolean isHalfEmpty() {
         return sender.backlogBytes() <= shape.windowBytes() / 2;
     }

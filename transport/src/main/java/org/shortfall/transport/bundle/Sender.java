@@ -36,6 +36,10 @@ final class Sender {
         return keptBytes + segmenter.weightBytes();
     }
 
+    long confirmedSegments() {
+        return kept.isEmpty() ? nextNumber : kept.getFirst().payload.first();
+    }
+
     void add(Outgoing message) {
         segmenter.add(message);
     }
