@@ -24,5 +24,4 @@ The client still settles ranges. That keeps a numbering with gaps small, and mak
 - Every shard journals one or two bytes for each number of the whole firm, and sets a bit for it. Numbers that are hashes take their 120 bytes in every shard.
 - While a shard is down, the others keep about 6 bytes for each number that they save, with no bound but the heap's reserve.
 - The trading core's quick path took only a source's highest number. Another shard may now be ahead, so it takes any new one.
-- Numbers from before version 5 are not exchanged.
-- A recovered shard does not get back what it had heard. The others could send their whole sets, but those include the recovered shard's own lost numbers, which would then be barred.
+- Numbers from before version 5, and those that a recovered shard had heard, come by [a copy of the whole set](bugs/shard-lacks-others-numbers.md).

@@ -1,5 +1,9 @@
 package org.shortfall.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.protocol.TakenNumbers;
+import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -120,6 +124,69 @@ class NumberExchangeTest {
     }
 
     @Test
+    void aRecoveredShardGetsBackWhatItHadHeardOnceItsOwnLostFillsAreSaved() {
+        exchangeAll();
+        TakenNumbers late = page(1, TakenNumbers.Cursor.START, 0);
+        Rig backup = Rig.restored(2, rigs[2].snapshot().chunks, 1, 1);
+        save(1, 5, "A");
+        save(2, 6, "B");
+        exchangeAll();
+        recover(2, backup);
+        exchangeAll();
+        assertThat(save(2, 6, "B")).isEqualTo(SAVED);
+
+        rigs[2].apply(new GapDismissal(GapDismissal.RECOVERY, "ann", "sent again"));
+        rigs[2].apply(late);
+        restart(2);
+        exchangeAll();
+
+        assertThat(causes(2, "B")).isEmpty();
+        assertThat(save(2, 6, "B")).isEqualTo(DUPLICATE);
+        assertThat(save(2, 5, "B")).isEqualTo(CONFLICT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Until its recovery is dismissed, a shard can't tell another's number from a lost one of its own",
+            withExceptions = AssertionError.class)
+    void aNumberThatIsUsedAgainDuringARecoveryIsNoticed() {
+        Rig backup = Rig.restored(2, rigs[2].snapshot().chunks, 1, 1);
+        save(1, 5, "A");
+        exchangeAll();
+        recover(2, backup);
+        exchangeAll();
+        save(2, 5, "B");
+        rigs[2].apply(new GapDismissal(GapDismissal.RECOVERY, "ann", "sent again"));
+        exchangeAll();
+
+        assertThat(causes(2, "B")).isNotEmpty();
+    }
+
+    @Test
+    void numbersFromBeforeVersion5AreCopiedInPages() {
+        rigs[1] = new Rig(1, 1, Version.V4);
+        rigs[1].apply(stock("X", 1), account("A", 0));
+        long count = 2L * TakenNumbers.MOST_RUNS + 4096;
+        for (long from = 0; from < count; from += 4096) {
+            rigs[1].apply(Inputs.fills(LongStream.range(from, from + 4096)
+                    .mapToObj(n -> fill(3 * n, "A", "X", 1, 1))
+                    .toList()));
+        }
+        rigs[1].apply(new SettledRange("venue", 1000, 2000), new SettledRange("venue", Long.MAX_VALUE - 9, Long.MAX_VALUE - 1));
+        rigs[1].apply(new Activation(Version.V5));
+        exchangeAll();
+
+        List<Long> numbers = LongStream.concat(
+                        LongStream.range(0, 3 * count).filter(n -> n % 97 == 0), LongStream.of(3 * count - 3, Long.MAX_VALUE - 1))
+                .boxed()
+                .toList();
+        assertThat(rigs[2].apply(Inputs.fills(numbers.stream().map(n -> fill(n, "B", "X", 1, 1)).toList())).outcomes())
+                .isEqualTo(numbers.stream()
+                        .map(n -> n % 3 == 0 || (n >= 1000 && n <= 2000) || n > 3 * count ? CONFLICT : SAVED)
+                        .toList());
+    }
+
+    @Test
     void aRangeThatWasSettledBeforeALossBarsNoLostFill() {
         rigs[2].apply(new Restoration(1));
         rigs[2].apply(new SettledRange("venue", 1, 100));
@@ -199,6 +266,22 @@ class NumberExchangeTest {
             message = message(from, to, taken);
             taken = rigs[to].apply(message).number();
         } while (message.isFull());
+        OptionalInt recoveries = rigs[to].await(done -> rigs[to].ledger.withExchange(exchange -> done.accept(exchange.wantsSetOf(from))));
+        for (TakenNumbers.Cursor next = TakenNumbers.Cursor.START; next != null && recoveries.isPresent(); ) {
+            TakenNumbers page = page(from, next, recoveries.getAsInt());
+            rigs[to].apply(page);
+            next = page.next();
+        }
+    }
+
+    private TakenNumbers page(int of, TakenNumbers.Cursor start, int recoveries) {
+        return rigs[of].await(done -> rigs[of].ledger.withExchange(exchange -> done.accept(exchange.page(start, recoveries))));
+    }
+
+    private void recover(int shard, Rig backup) {
+        rigs[shard] = backup;
+        backup.ledger.apply(Rig.bytes(new EntryTime(1_000_000_000L)));
+        backup.apply(new Restoration(1));
     }
 
     private SharedNumbers message(int from, int to, long taken) {

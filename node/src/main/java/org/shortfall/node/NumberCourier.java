@@ -1,5 +1,11 @@
 package org.shortfall.node;
 
+import org.shortfall.client.Consistency;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.TakenNumbers;
+import java.util.OptionalInt;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +68,9 @@ final class NumberCourier implements AutoCloseable {
 
         private long told;
 
+        /** The next page of that shard's set, while this one is copying it. */
+        private Query.@Nullable NumbersFrom nextPage;
+
         Round(int to) {
             this.to = to;
         }
@@ -82,7 +91,12 @@ final class NumberCourier implements AutoCloseable {
         private boolean tryToCarry() throws InterruptedException {
             Ledger ledger = replica.ledgerIfLeading();
             try {
-                return ledger != null && carry(ledger);
+                if (ledger == null) {
+                    nextPage = null;
+                    return false;
+                }
+                boolean isCarrying = carry(ledger);
+                return copy(ledger) || isCarrying;
             } catch (ExecutionException | TimeoutException e) {
                 LOG.debug("Numbers are waiting for shard {}", to, e);
                 return false;
@@ -103,6 +117,21 @@ final class NumberCourier implements AutoCloseable {
             taken = sender.send(to, message).get().number();
             told = Math.max(told, message.heard());
             return message.isFull() && taken > message.from();
+        }
+
+        /** Copies a page of that shard's set, if this one wants it. Returns whether there are more. */
+        private boolean copy(Ledger ledger) throws InterruptedException, ExecutionException, TimeoutException {
+            OptionalInt recoveries = read(ledger, exchange -> exchange.wantsSetOf(to));
+            if (recoveries.isEmpty()) {
+                return false;
+            }
+            Query.NumbersFrom query = nextPage != null && nextPage.recoveries() == recoveries.getAsInt()
+                    ? nextPage
+                    : new Query.NumbersFrom(TakenNumbers.Cursor.START, recoveries.getAsInt());
+            TakenNumbers page = (TakenNumbers) Body.decode(sender.client().query(to, query, Consistency.CONFIRMED).get().value());
+            var _ = sender.send(shard, page).get();
+            nextPage = page.next() == null ? null : new Query.NumbersFrom(page.next(), query.recoveries());
+            return nextPage != null;
         }
 
         private static <T> T read(Ledger ledger, Function<NumberExchange, T> reading)

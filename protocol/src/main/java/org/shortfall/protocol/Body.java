@@ -17,6 +17,7 @@ public sealed interface Body
                 Records,
                 Restoration,
                 SharedNumbers,
+                TakenNumbers,
                 Timed,
                 Translated,
                 Epoch {
@@ -44,6 +45,7 @@ public sealed interface Body
     int ENTRY_TIME = 15;
     int RESTORATION = 50;
     int SHARED_NUMBERS = 51;
+    int TAKEN_NUMBERS = 52;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -151,6 +153,7 @@ public sealed interface Body
             case ENTRY_TIME -> new EntryTime(in.i64());
             case RESTORATION -> new Restoration(in.i64());
             case SHARED_NUMBERS -> SharedNumbers.read(in);
+            case TAKEN_NUMBERS -> TakenNumbers.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

@@ -167,6 +167,11 @@ public final class Identities {
         return !sequences.isClosed(source) && sequences.of(source).add(sequence);
     }
 
+    /** The first and last numbers of so many runs of a source's taken numbers, from this one on. */
+    public long[] runsFrom(int source, long number, int most) {
+        return sequences.runsFrom(source, number, most);
+    }
+
     public NumberLog log() {
         return log;
     }

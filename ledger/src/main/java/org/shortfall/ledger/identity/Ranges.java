@@ -1,5 +1,7 @@
 package org.shortfall.ledger.identity;
 
+import java.util.Objects;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,6 +38,12 @@ final class Ranges {
         lastByFirst.put(start, end);
         highest = Math.max(highest, end);
         return true;
+    }
+
+    /** The ranges that reach this number or lie beyond it, in order. Each is its first and last. */
+    Iterator<Map.Entry<Long, Long>> from(long number) {
+        long first = contains(number) ? Objects.requireNonNull(lastByFirst.floorKey(number)) : number;
+        return lastByFirst.tailMap(first, true).entrySet().iterator();
     }
 
     /** It is -1 if there is none. */

@@ -1,5 +1,10 @@
 package org.shortfall.ledger.identity;
 
+import org.agrona.collections.LongArrayList;
+import java.util.stream.LongStream;
+import java.util.PrimitiveIterator;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -109,6 +114,42 @@ final class SequenceSet {
             }
         }
         return settled.add(first, last);
+    }
+
+    /** The first and last numbers of the next runs from this number on, in order: no more than so many runs. */
+    long[] runsFrom(long number, int most) {
+        flush();
+        LongArrayList bounds = new LongArrayList();
+        PrimitiveIterator.OfLong singles = singlesFrom(number);
+        Iterator<Map.Entry<Long, Long>> ranges = settled.from(number);
+        long single = singles.hasNext() ? singles.nextLong() : Long.MAX_VALUE;
+        Map.Entry<Long, Long> range = ranges.hasNext() ? ranges.next() : null;
+        while (bounds.size() < 2 * most && (range != null || single != Long.MAX_VALUE)) {
+            if (range != null && range.getKey() < single) {
+                bounds.addLong(range.getKey());
+                bounds.addLong(range.getValue());
+                range = ranges.hasNext() ? ranges.next() : null;
+            } else {
+                bounds.addLong(single);
+                bounds.addLong(single);
+                single = singles.hasNext() ? singles.nextLong() : Long.MAX_VALUE;
+            }
+        }
+        return bounds.toLongArray();
+    }
+
+    private PrimitiveIterator.OfLong singlesFrom(long number) {
+        // A stream of the map's tail would first count it, and there may be millions of blocks.
+        return Stream.iterate(blocks.ceilingEntry(number >>> BLOCK_BITS), Objects::nonNull, block -> blocks.higherEntry(block.getKey()))
+                .flatMapToLong(block -> {
+                    LongStream.Builder numbers = LongStream.builder();
+                    for (CharIterator lows = block.getValue().getCharIterator(); lows.hasNext(); ) {
+                        numbers.add(block.getKey() << BLOCK_BITS | lows.next());
+                    }
+                    return numbers.build();
+                })
+                .filter(each -> each >= number)
+                .iterator();
     }
 
     long sizeBytes() {

@@ -49,6 +49,12 @@ final class Sequences implements Section {
         return seen;
     }
 
+    /** See {@link SequenceSet#runsFrom}. */
+    long[] runsFrom(int source, long number, int most) {
+        SequenceSet seen = source < bySource.size() ? bySource.get(source) : null;
+        return seen == null ? new long[0] : seen.runsFrom(number, most);
+    }
+
     int openSources() {
         return (int) bySource.stream().filter(Objects::nonNull).count();
     }

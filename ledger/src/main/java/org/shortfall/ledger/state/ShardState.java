@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.protocol.TakenNumbers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -236,6 +237,7 @@ public final class ShardState {
             case Fork fork -> sections.ownership.begin(fork);
             case Restoration restoration -> sections.recoveries.take(restoration);
             case SharedNumbers numbers -> verdicts.setNumber(sections.exchange.take(numbers));
+            case TakenNumbers numbers -> sections.exchange.take(numbers);
             case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);
             case HeldDeliveries held -> deliveries.book(held, verdicts);

@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import org.shortfall.protocol.TakenNumbers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -145,7 +146,7 @@ final class Translator {
                         toCarry,
                         records.inputs().stream().map(holder::signed).toList());
             }
-            case StampRequest _, Carried _, SharedNumbers _ -> {}
+            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

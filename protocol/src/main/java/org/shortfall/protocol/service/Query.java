@@ -1,5 +1,6 @@
 package org.shortfall.protocol.service;
 
+import org.shortfall.protocol.TakenNumbers;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -182,6 +183,9 @@ public sealed interface Query<R> {
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record PostingsAfter(long cutOffNs, long position, byte[] accounts) implements Heavy<byte[]> {}
+
+    /** For another shard: a page of {@link TakenNumbers}, encoded. */
+    record NumbersFrom(TakenNumbers.Cursor start, int recoveries) implements Command<byte[]> {}
 
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
     record ForkFiles(int version) implements Command<ForkFileList> {}

@@ -1,5 +1,6 @@
 package org.shortfall.replica.queries;
 
+import org.shortfall.protocol.TakenNumbers;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +128,9 @@ public final class Queries {
                         ledger.propagation().instrumentsAfter(after),
                         ledger.propagation().revokesAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
+            case Query.NumbersFrom(TakenNumbers.Cursor start, int recoveries) ->
+                ledger.withExchange(exchange -> call.fromApplyThread(TakenNumbers::encode)
+                        .accept(exchange.page(start, recoveries)));
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->
                 call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {

@@ -1,5 +1,6 @@
 package org.shortfall.replica.room;
 
+import org.shortfall.protocol.TakenNumbers;
 import java.util.List;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
@@ -50,6 +51,7 @@ final class Essentials {
             case Carried carried -> include(carried.inputs(), known);
             // Their sender keeps them, and this shard saves no number meanwhile.
             case SharedNumbers shared -> shared.numbers().length == 0;
+            case TakenNumbers _ -> false;
             default -> true;
         };
     }

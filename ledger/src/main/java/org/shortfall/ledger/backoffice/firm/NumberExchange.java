@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.protocol.TakenNumbers;
+import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,6 +29,10 @@ import org.shortfall.protocol.SharedNumbers;
  * They don't wait for each other, so two may save one number before either has heard. Each then finds that number in the other's
  * next message, and flags its own account. For that it keeps each number until every shard has said, after all that it had saved by
  * then, that it has heard it.
+ *
+ * <p>No message has the numbers from before version 5, or those that a shard had heard and then lost. So it copies each other's whole
+ * set when it first knows of that shard, and again after a recovery. Those sets have its own lost numbers too, so it waits until the
+ * recovery is dismissed, by when they have been sent again.
  */
 public final class NumberExchange implements Section {
     /** A shard that knows of no other keeps enough for the moment before its node tells it. */
@@ -39,6 +45,9 @@ public final class NumberExchange implements Section {
 
         /** How far the other has heard this shard's. */
         long heard;
+
+        /** Whether this shard has copied the other's whole set. */
+        boolean isCopied;
     }
 
     private final Sections state;
@@ -89,6 +98,49 @@ public final class NumberExchange implements Section {
         sender.heard = message.heard() <= log.end() ? Math.max(sender.heard, message.heard()) : sender.heard;
         dropWhatAllHaveHeard();
         return sender.taken;
+    }
+
+    /** What to ask that shard for its first page with, or nothing if this one should not copy its set now. */
+    public OptionalInt wantsSetOf(int other) {
+        return other == shard || other > peers.size() || peers.get(other - 1).isCopied || state.recoveries.isOpen()
+                ? OptionalInt.empty()
+                : OptionalInt.of(state.recoveries.ids().size());
+    }
+
+    /** A page of this shard's set. It changes nothing. */
+    public TakenNumbers page(TakenNumbers.Cursor start, int recoveries) {
+        List<TakenNumbers.Runs> sources = new ArrayList<>();
+        int room = TakenNumbers.MOST_RUNS;
+        for (int source = start.source(); source < state.names.sources().size(); source++) {
+            long[] bounds = state.identities.runsFrom(source, source == start.source() ? start.number() : 0, room);
+            if (bounds.length > 0) {
+                sources.add(new TakenNumbers.Runs(state.names.sources().name(source), bounds));
+                room -= bounds.length / 2;
+                if (room == 0 || sources.size() == SharedNumbers.MOST_SOURCES) {
+                    return new TakenNumbers(shard, recoveries, sources, new TakenNumbers.Cursor(source, bounds[bounds.length - 1] + 1));
+                }
+            }
+        }
+        return new TakenNumbers(shard, recoveries, sources, null);
+    }
+
+    /** It flags nobody, as the other's set has this shard's numbers too. */
+    public void take(TakenNumbers page) {
+        if (!wantsSetOf(page.shard()).equals(OptionalInt.of(page.recoveries()))) {
+            return;
+        }
+        for (TakenNumbers.Runs runs : page.sources()) {
+            int source = state.names.sources().intern(runs.source());
+            long[] bounds = runs.bounds();
+            for (int at = 0; at < bounds.length; at += 2) {
+                if (bounds[at] == bounds[at + 1]) {
+                    var _ = state.identities.takeForAnother(source, bounds[at]);
+                } else {
+                    var _ = state.identities.settle(source, bounds[at], bounds[at + 1]);
+                }
+            }
+        }
+        peers.get(page.shard() - 1).isCopied = page.next() == null;
     }
 
     /** A number may also have been taken by a third shard, or by a settled range. */
@@ -157,6 +209,7 @@ public final class NumberExchange implements Section {
     /** Other shards may have heard numbers that were lost, so the count goes on from beyond any that it can have reached. */
     void onRecovery() {
         log.skipTo(state.progress.entryTimeNs());
+        peers.forEach(peer -> peer.isCopied = false);
     }
 
     private void dropWhatAllHaveHeard() {
@@ -177,8 +230,8 @@ public final class NumberExchange implements Section {
     @Override
     public Items freeze() {
         List<long[]> frozen =
-                peers.stream().map(peer -> new long[] {peer.taken, peer.heard}).toList();
-        return Items.of(frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]));
+                peers.stream().map(peer -> new long[] {peer.taken, peer.heard, peer.isCopied ? 1 : 0}).toList();
+        return Items.of(frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]).varint(peer[2]));
     }
 
     @Override
@@ -186,5 +239,6 @@ public final class NumberExchange implements Section {
         knowOf(peers.size() + 1);
         peers.getLast().taken = item.varint();
         peers.getLast().heard = item.varint();
+        peers.getLast().isCopied = item.varint() == 1;
     }
 }
