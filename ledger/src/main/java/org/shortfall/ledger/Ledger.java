@@ -21,6 +21,7 @@ import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.ledger.backoffice.firm.Recoveries;
+import org.shortfall.ledger.backoffice.flags.LookAlikes;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.identity.OriginalSink;
 import org.shortfall.ledger.instruments.FrozenMarket;
@@ -300,6 +301,10 @@ public final class Ledger {
     /** Lends the exchange on the apply thread, to be read. */
     public void withExchange(Consumer<NumberExchange> reader) {
         applyThread.execute(() -> reader.accept(state.sections.exchange));
+    }
+
+    public void withLookAlikes(Consumer<LookAlikes> reader) {
+        applyThread.execute(() -> reader.accept(state.sections.lookAlikes));
     }
 
     public void apiTokens(Consumer<List<ApiToken>> done) {

@@ -1,9 +1,5 @@
 package org.shortfall.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.shortfall.model.GapDismissal;
-import org.shortfall.protocol.TakenNumbers;
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -17,13 +13,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SettledRange;
@@ -34,6 +33,7 @@ import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.SharedNumbers;
+import org.shortfall.protocol.TakenNumbers;
 
 /** Three shards, with the test as their courier. */
 class NumberExchangeTest {
@@ -172,15 +172,21 @@ class NumberExchangeTest {
                     .mapToObj(n -> fill(3 * n, "A", "X", 1, 1))
                     .toList()));
         }
-        rigs[1].apply(new SettledRange("venue", 1000, 2000), new SettledRange("venue", Long.MAX_VALUE - 9, Long.MAX_VALUE - 1));
+        rigs[1].apply(
+                new SettledRange("venue", 1000, 2000),
+                new SettledRange("venue", Long.MAX_VALUE - 9, Long.MAX_VALUE - 1));
         rigs[1].apply(new Activation(Version.V5));
         exchangeAll();
 
         List<Long> numbers = LongStream.concat(
-                        LongStream.range(0, 3 * count).filter(n -> n % 97 == 0), LongStream.of(3 * count - 3, Long.MAX_VALUE - 1))
+                        LongStream.range(0, 3 * count).filter(n -> n % 97 == 0),
+                        LongStream.of(3 * count - 3, Long.MAX_VALUE - 1))
                 .boxed()
                 .toList();
-        assertThat(rigs[2].apply(Inputs.fills(numbers.stream().map(n -> fill(n, "B", "X", 1, 1)).toList())).outcomes())
+        assertThat(rigs[2].apply(Inputs.fills(numbers.stream()
+                                .map(n -> fill(n, "B", "X", 1, 1))
+                                .toList()))
+                        .outcomes())
                 .isEqualTo(numbers.stream()
                         .map(n -> n % 3 == 0 || (n >= 1000 && n <= 2000) || n > 3 * count ? CONFLICT : SAVED)
                         .toList());
@@ -266,7 +272,8 @@ class NumberExchangeTest {
             message = message(from, to, taken);
             taken = rigs[to].apply(message).number();
         } while (message.isFull());
-        OptionalInt recoveries = rigs[to].await(done -> rigs[to].ledger.withExchange(exchange -> done.accept(exchange.wantsSetOf(from))));
+        OptionalInt recoveries = rigs[to].await(
+                done -> rigs[to].ledger.withExchange(exchange -> done.accept(exchange.wantsSetOf(from))));
         for (TakenNumbers.Cursor next = TakenNumbers.Cursor.START; next != null && recoveries.isPresent(); ) {
             TakenNumbers page = page(from, next, recoveries.getAsInt());
             rigs[to].apply(page);
@@ -275,7 +282,8 @@ class NumberExchangeTest {
     }
 
     private TakenNumbers page(int of, TakenNumbers.Cursor start, int recoveries) {
-        return rigs[of].await(done -> rigs[of].ledger.withExchange(exchange -> done.accept(exchange.page(start, recoveries))));
+        return rigs[of].await(
+                done -> rigs[of].ledger.withExchange(exchange -> done.accept(exchange.page(start, recoveries))));
     }
 
     private void recover(int shard, Rig backup) {

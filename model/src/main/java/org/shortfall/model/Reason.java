@@ -97,6 +97,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 false,
                 "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed"),
         BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number"),
+        LOOK_ALIKE(
+                Flag.INCOMPLETE,
+                false,
+                "inputs wait for an undefined account whose name is much like this one's: define it, or dismiss them"),
         ESTIMATED_FRACTION(
                 Flag.INCOMPLETE, false, "a split came late, so its fraction of a share was paid at a later price"),
         UNSURE_MERGER(

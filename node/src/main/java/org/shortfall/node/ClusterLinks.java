@@ -38,6 +38,7 @@ final class ClusterLinks implements AutoCloseable {
                         new ShardSender(ClientOptions.ofNode(cluster, node).withTimeout(OTHER_SHARD_PATIENCE)));
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new NumberCourier(sender, node, replica));
+                opened.keep(new LookAlikeWatch(sender, node, replica));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
                 opened.keep(new ChildWatch(
                         sender.client(), node, replica.forks(), () -> DataFolders.forkCopy(cluster, node)));

@@ -1,24 +1,24 @@
 package org.shortfall.node;
 
-import org.shortfall.client.Consistency;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.protocol.Body;
-import org.shortfall.protocol.TakenNumbers;
-import java.util.OptionalInt;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.NumberExchange;
+import org.shortfall.protocol.Body;
 import org.shortfall.protocol.SharedNumbers;
+import org.shortfall.protocol.TakenNumbers;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.Replica;
 import org.slf4j.Logger;
@@ -128,7 +128,10 @@ final class NumberCourier implements AutoCloseable {
             Query.NumbersFrom query = nextPage != null && nextPage.recoveries() == recoveries.getAsInt()
                     ? nextPage
                     : new Query.NumbersFrom(TakenNumbers.Cursor.START, recoveries.getAsInt());
-            TakenNumbers page = (TakenNumbers) Body.decode(sender.client().query(to, query, Consistency.CONFIRMED).get().value());
+            TakenNumbers page = (TakenNumbers) Body.decode(sender.client()
+                    .query(to, query, Consistency.CONFIRMED)
+                    .get()
+                    .value());
             var _ = sender.send(shard, page).get();
             nextPage = page.next() == null ? null : new Query.NumbersFrom(page.next(), query.recoveries());
             return nextPage != null;

@@ -18,6 +18,7 @@ public sealed interface Body
                 Restoration,
                 SharedNumbers,
                 TakenNumbers,
+                WaitingAccounts,
                 Timed,
                 Translated,
                 Epoch {
@@ -46,6 +47,7 @@ public sealed interface Body
     int RESTORATION = 50;
     int SHARED_NUMBERS = 51;
     int TAKEN_NUMBERS = 52;
+    int WAITING_ACCOUNTS = 53;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -154,6 +156,7 @@ public sealed interface Body
             case RESTORATION -> new Restoration(in.i64());
             case SHARED_NUMBERS -> SharedNumbers.read(in);
             case TAKEN_NUMBERS -> TakenNumbers.read(in);
+            case WAITING_ACCOUNTS -> WaitingAccounts.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

@@ -13,10 +13,14 @@ import org.shortfall.model.Slots;
  * @param recoveries how many the receiver had been through when it asked for the first page
  * @param next where the next page starts, or null after the last
  */
-public record TakenNumbers(int shard, int recoveries, List<Runs> sources, @Nullable Cursor next) implements Body {
+public record TakenNumbers(
+        int shard,
+        int recoveries,
+        List<Runs> sources,
+        @Nullable Cursor next) implements Body {
     public static final int MOST_RUNS = SharedNumbers.MOST_ROWS;
 
-    /** @param source its id in the shard that is asked */
+    /** A place in a set. The source is given by its id in the shard that is asked. */
     public record Cursor(int source, long number) {
         public static final Cursor START = new Cursor(0, 0);
 
@@ -26,7 +30,7 @@ public record TakenNumbers(int shard, int recoveries, List<Runs> sources, @Nulla
         }
     }
 
-    /** @param bounds the first and the last number of each run */
+    /** The bounds are the first and the last number of each run. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     public record Runs(String source, long[] bounds) {}
 

@@ -1,9 +1,9 @@
 package org.shortfall.ledger.identity;
 
-import java.util.Objects;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;

@@ -1,14 +1,14 @@
 package org.shortfall.ledger.identity;
 
-import org.agrona.collections.LongArrayList;
-import java.util.stream.LongStream;
-import java.util.PrimitiveIterator;
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ArrayContainer;
 import org.roaringbitmap.BitmapContainer;
@@ -140,7 +140,10 @@ final class SequenceSet {
 
     private PrimitiveIterator.OfLong singlesFrom(long number) {
         // A stream of the map's tail would first count it, and there may be millions of blocks.
-        return Stream.iterate(blocks.ceilingEntry(number >>> BLOCK_BITS), Objects::nonNull, block -> blocks.higherEntry(block.getKey()))
+        return Stream.iterate(
+                        blocks.ceilingEntry(number >>> BLOCK_BITS),
+                        Objects::nonNull,
+                        block -> blocks.higherEntry(block.getKey()))
                 .flatMapToLong(block -> {
                     LongStream.Builder numbers = LongStream.builder();
                     for (CharIterator lows = block.getValue().getCharIterator(); lows.hasNext(); ) {

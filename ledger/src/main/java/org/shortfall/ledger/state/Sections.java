@@ -18,6 +18,7 @@ import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.ledger.backoffice.firm.Recoveries;
 import org.shortfall.ledger.backoffice.firm.Stamps;
 import org.shortfall.ledger.backoffice.flags.Doubts;
+import org.shortfall.ledger.backoffice.flags.LookAlikes;
 import org.shortfall.ledger.backoffice.flags.SessionLeases;
 import org.shortfall.ledger.backoffice.flags.Sessions;
 import org.shortfall.ledger.backoffice.openings.Loads;
@@ -79,6 +80,7 @@ public final class Sections {
     public final Versions versions;
     public final Recoveries recoveries;
     public final NumberExchange exchange;
+    public final LookAlikes lookAlikes;
     public final Accounts accounts;
     public final InstrumentTable instruments;
     public final Doubts doubts;
@@ -139,6 +141,7 @@ public final class Sections {
         identities = new Identities(versions::has);
         times = new StatedTimes(() -> versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME));
         exchange = new NumberExchange(this, shard);
+        lookAlikes = new LookAlikes(this, shard);
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
         reports = new KeptReports(names, store, versions::has, progress::entryTimeNs);
         versions.onActivation(RuleChange.DROPPED_DATES_STAY_CLOSED, reports::startKeepingFloor);
@@ -215,6 +218,7 @@ public final class Sections {
         sections.put(Part.REACH, identities.reach());
         sections.put(Part.NUMBER_LOG, identities.log());
         sections.put(Part.NUMBER_EXCHANGE, exchange);
+        sections.put(Part.LOOK_ALIKES, lookAlikes);
         sections.put(Part.GIVEN_TIMES, times.section());
         sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.state;
 
-import org.shortfall.protocol.TakenNumbers;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +48,11 @@ import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
+import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.UnknownFormatException;
+import org.shortfall.protocol.WaitingAccounts;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.identities.IdentityStore;
 
@@ -237,6 +238,7 @@ public final class ShardState {
             case Fork fork -> sections.ownership.begin(fork);
             case Restoration restoration -> sections.recoveries.take(restoration);
             case SharedNumbers numbers -> verdicts.setNumber(sections.exchange.take(numbers));
+            case WaitingAccounts list -> sections.lookAlikes.take(list);
             case TakenNumbers numbers -> sections.exchange.take(numbers);
             case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);

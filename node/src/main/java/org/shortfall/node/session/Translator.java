@@ -1,6 +1,5 @@
 package org.shortfall.node.session;
 
-import org.shortfall.protocol.TakenNumbers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +26,9 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
+import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.Translated;
+import org.shortfall.protocol.WaitingAccounts;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.ShardService;
@@ -146,7 +147,7 @@ final class Translator {
                         toCarry,
                         records.inputs().stream().map(holder::signed).toList());
             }
-            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _ -> {}
+            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, WaitingAccounts _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

@@ -1,6 +1,5 @@
 package org.shortfall.protocol.service;
 
-import org.shortfall.protocol.TakenNumbers;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -13,6 +12,8 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.TakenNumbers;
+import org.shortfall.protocol.WaitingAccounts;
 
 /** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
 public sealed interface Query<R> {
@@ -183,6 +184,9 @@ public sealed interface Query<R> {
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record PostingsAfter(long cutOffNs, long position, byte[] accounts) implements Heavy<byte[]> {}
+
+    /** For another shard. */
+    record Undefined() implements Command<WaitingAccounts> {}
 
     /** For another shard: a page of {@link TakenNumbers}, encoded. */
     record NumbersFrom(TakenNumbers.Cursor start, int recoveries) implements Command<byte[]> {}

@@ -1,6 +1,5 @@
 package org.shortfall.replica.queries;
 
-import org.shortfall.protocol.TakenNumbers;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +33,8 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.TakenNumbers;
+import org.shortfall.protocol.WaitingAccounts;
 import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.CataloguePart;
 import org.shortfall.protocol.service.DoubtList;
@@ -129,8 +130,11 @@ public final class Queries {
                         ledger.propagation().revokesAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
             case Query.NumbersFrom(TakenNumbers.Cursor start, int recoveries) ->
-                ledger.withExchange(exchange -> call.fromApplyThread(TakenNumbers::encode)
-                        .accept(exchange.page(start, recoveries)));
+                ledger.withExchange(exchange ->
+                        call.fromApplyThread(TakenNumbers::encode).accept(exchange.page(start, recoveries)));
+            case Query.Undefined _ ->
+                ledger.withLookAlikes(alikes ->
+                        call.<WaitingAccounts>fromApplyThread(list -> list).accept(alikes.own()));
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->
                 call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {

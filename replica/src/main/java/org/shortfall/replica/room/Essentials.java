@@ -1,6 +1,5 @@
 package org.shortfall.replica.room;
 
-import org.shortfall.protocol.TakenNumbers;
 import java.util.List;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
@@ -34,6 +33,7 @@ import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.SharedNumbers;
+import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.NameIds;
 

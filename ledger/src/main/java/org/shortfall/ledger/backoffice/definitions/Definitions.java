@@ -65,7 +65,11 @@ public final class Definitions {
         } else if (statesCash && !state.openingCash.agrees(id, account.cash())) {
             return state.openingCash.conflict(id);
         }
+        boolean isNew = !state.accounts.isDefined(id);
         Verdict verdict = state.accounts.define(id, account);
+        if (isNew) {
+            state.lookAlikes.defined(id);
+        }
         met.accept(Need.account(id));
         return verdict;
     }

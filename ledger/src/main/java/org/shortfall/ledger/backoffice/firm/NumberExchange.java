@@ -1,13 +1,12 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import org.shortfall.protocol.TakenNumbers;
-import java.util.OptionalInt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +22,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.SharedNumbers;
+import org.shortfall.protocol.TakenNumbers;
 
 /**
  * Shards tell each other the numbers that they save, so a number that is used again for an account in another shard is a conflict.
@@ -117,7 +117,8 @@ public final class NumberExchange implements Section {
                 sources.add(new TakenNumbers.Runs(state.names.sources().name(source), bounds));
                 room -= bounds.length / 2;
                 if (room == 0 || sources.size() == SharedNumbers.MOST_SOURCES) {
-                    return new TakenNumbers(shard, recoveries, sources, new TakenNumbers.Cursor(source, bounds[bounds.length - 1] + 1));
+                    return new TakenNumbers(
+                            shard, recoveries, sources, new TakenNumbers.Cursor(source, bounds[bounds.length - 1] + 1));
                 }
             }
         }
@@ -229,9 +230,11 @@ public final class NumberExchange implements Section {
 
     @Override
     public Items freeze() {
-        List<long[]> frozen =
-                peers.stream().map(peer -> new long[] {peer.taken, peer.heard, peer.isCopied ? 1 : 0}).toList();
-        return Items.of(frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]).varint(peer[2]));
+        List<long[]> frozen = peers.stream()
+                .map(peer -> new long[] {peer.taken, peer.heard, peer.isCopied ? 1 : 0})
+                .toList();
+        return Items.of(
+                frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]).varint(peer[2]));
     }
 
     @Override

@@ -123,6 +123,7 @@ public final class Ownership implements Section {
             state.splitAgreement.forkFrom(fork.parent());
         }
         state.exchange.onFork(fork);
+        state.lookAlikes.onFork(fork);
         state.progress.nextInput();
         for (int account = 0; account < state.names.accounts().size(); account++) {
             if (!owns(account)) {

@@ -185,6 +185,7 @@ public final class Doubts {
             effects.incomplete(account, state.suspense.holdsFor(account) || onAccounts.has(account));
         }
         ownDoubtsChanged(account);
+        state.lookAlikes.suspenseChanged(account);
     }
 
     /** A restored account brings its flag with it, but not the reasons. */
