@@ -59,7 +59,7 @@ Definitions were kept for 10 s, so a report just after a change could be read wi
 | Read the replica's memory | Chosen. The query remains for a replica that is out of touch, or behind what the gateway has seen. A test failed without the second |
 
 So a report has every change that its node has applied. It can still miss one that is committed and on its way to that node, for at most 250 ms.
-Before a report is rejected or left in suspense, the leader is asked.
+That was [a bug](bugs/fill-read-with-old-terms.md), and the first option has since replaced this one.
 
 The gateway holds the whole catalogue. New definitions are added to it, and any other change, such as a split or an alias, fetches it again while the
 node's sessions wait. Either empties the table of contracts. Its key is the text of the describing fields, the trade date and the span of time, and a search is

@@ -5,4 +5,4 @@
 - **Cause:** The message was read before its trade was found.
 - **Fix:** It is read again with the trade's instrument.
 - **Test:** `BookerTest.aCorrectionThatNamesNoContractIsReadInItsTradesTerms` and `aBustsPriceIsComparedThoughItNamesNoKnownInstrument`.
-- **Left:** One that comes before its trade is read by its own fields.
+- **Later:** [One that comes before its trade](early-correction-not-scaled.md).

@@ -5,4 +5,4 @@
 - **Cause:** The summary's total went on the first leg, beside the legs' own.
 - **Fix:** `SpreadCharges` books each sort of charge from the form that states it first.
 - **Test:** `BookerTest.aSpreadsChargesAreBookedFromOneFormOnly`.
-- **Left:** The charges of a summary with no leg prices have no leg to go with, and still flag the account.
+- **Later:** [A summary with no leg prices](summary-without-prices-loses-charges.md).

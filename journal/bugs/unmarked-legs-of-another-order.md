@@ -5,5 +5,5 @@
 - **Cause:** Only marked legs were compared with other orders.
 - **Fix:** The second form is rejected if it has the first's figures and time, within a second and 100 orders.
 - **Test:** `BookerTest.unmarkedLegsOfOtherOrdersAtTheirSummarysTimeAreNotBookedTwice`.
-- **Left:** With other times too, or after a restart between the two, they are just like an outright trade beside a spread.
+- **Later:** [With other times too](unmarked-legs-doubled.md).
 - **Cost:** A real outright fill with a leg's figures and time is rejected, and flags its account.

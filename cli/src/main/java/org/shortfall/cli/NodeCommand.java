@@ -72,8 +72,7 @@ final class NodeCommand extends Subcommand {
     /** The gateways are clients of the cluster, so they start again with each slot table. */
     private boolean serve(Node node) throws InterruptedException {
         ClusterFolder folder = node.cluster();
-        try (FixGateway fix =
-                        FixGateway.start(folder, folder.config().node(name), node.access(), node::vouchesForTerms);
+        try (FixGateway fix = FixGateway.start(folder, folder.config().node(name), node.access());
                 Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
             stopSessions = fix::stopSessions;
             http.includeMetrics(fix.metrics());

@@ -59,6 +59,19 @@ class FullHeapIT {
                     .join();
             Margin full = margin(client);
             assertThat(full.equity()).isPositive();
+            Shell.await(
+                    "a stale answer",
+                    () -> client.read("A", Consistency.CONFIRMED)
+                            .join()
+                            .value()
+                            .orElseThrow()
+                            .staleReasons()
+                            .toString(),
+                    reasons -> reasons.contains("SHARD_FULL"));
+            assertThat(client.query(1, new Query.Detail("A", 1), Consistency.CONFIRMED)
+                            .join()
+                            .isBehind())
+                    .isTrue();
             Query.AsOf past =
                     new Query.AsOf(List.of(new AccountAt("A", client.token().position(1) - 10)));
             assertThatThrownBy(client.query(1, past, Consistency.CONFIRMED)::join)

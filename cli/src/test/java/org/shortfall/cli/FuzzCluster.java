@@ -63,7 +63,7 @@ final class FuzzCluster implements AutoCloseable {
         client = ShortfallClient.open(ClientOptions.of(folder, "b", folder.adminToken()));
         first = folder.config().node("a1");
         gateway = Gateway.start(folder, first, nodes.get("a1").access(), nodes.get("a1")::agreedTimeNs);
-        fix = FixGateway.start(folder, first, nodes.get("a1").access(), nodes.get("a1")::vouchesForTerms);
+        fix = FixGateway.start(folder, first, nodes.get("a1").access());
         awaitServing();
     }
 

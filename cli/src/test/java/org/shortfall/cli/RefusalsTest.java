@@ -125,8 +125,7 @@ class RefusalsTest {
                                 row.get("quantity"),
                                 row.get("price"),
                                 row.get("trade_date").replace("-", "")));
-        Booker fix =
-                new Booker(FixSession.of("v", "4.4", "V"), client, new ClusterDirectory(client, 1, (_, _) -> false));
+        Booker fix = new Booker(FixSession.of("v", "4.4", "V"), client, new ClusterDirectory(client, 1));
         assertThat(fix.book(List.of(report)).join().getFirst().reason()).contains(refusal);
         assertRefused(
                 "executions",

@@ -38,6 +38,8 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
             behind.put(shard, Reason.of(Reason.Cause.OUT_OF_TOUCH).withDetail("shard " + shard));
         } else if (envelope.isRecovering()) {
             behind.put(shard, Reason.of(Reason.Cause.RECOVERED).withDetail("shard " + shard));
+        } else if (envelope.isFull()) {
+            behind.put(shard, Reason.of(Reason.Cause.SHARD_FULL).withDetail("shard " + shard));
         }
         return new Seen<>(
                 value,
@@ -47,7 +49,7 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
                 System.nanoTime());
     }
 
-    /** Whether a shard is missing from the value, is being recovered, or spoke through a node that is out of touch. The value is then stale. */
+    /** Whether a shard is missing from the value, is being recovered, is full, or spoke through a node that is out of touch. The value is then stale. */
     public boolean isBehind() {
         return !behind.isEmpty();
     }

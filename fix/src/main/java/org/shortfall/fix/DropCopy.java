@@ -74,24 +74,28 @@ final class DropCopy implements AutoCloseable {
     private CompletableFuture<Runnable> save(List<Pipeline.Step> steps) {
         List<FixEnvelope> messages = new ArrayList<>(steps.size());
         List<CompletableFuture<?>> notes = new ArrayList<>();
+        long cameNs = 0;
         for (Pipeline.Step step : steps) {
             switch (step) {
-                case Pipeline.Book book -> messages.add(book.message());
+                case Pipeline.Book book -> {
+                    messages.add(book.message());
+                    cameNs = book.cameNs();
+                }
                 case Pipeline.OpenGap open -> notes.add(booker.openGap(open.gap(), open.cause()));
                 case Pipeline.Then _ -> {}
             }
         }
         return CompletableFuture.allOf(notes.toArray(CompletableFuture<?>[]::new))
-                .thenCombine(book(messages), (_, results) -> () -> answer(messages, results));
+                .thenCombine(book(messages, cameNs), (_, results) -> () -> answer(messages, results));
     }
 
     /** Unless a look-up fails, the booker throws only by a bug of its own. That must cost no more than the message that meets it. */
-    private CompletableFuture<List<Booker.Settled>> book(List<FixEnvelope> messages) {
+    private CompletableFuture<List<Booker.Settled>> book(List<FixEnvelope> messages, long cameNs) {
         if (messages.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         try {
-            return booker.book(messages.stream().map(FixEnvelope::text).toList());
+            return booker.book(messages.stream().map(FixEnvelope::text).toList(), cameNs);
         } catch (CompletionException lookUpFailed) {
             throw lookUpFailed;
         } catch (RuntimeException e) {
@@ -99,9 +103,9 @@ final class DropCopy implements AutoCloseable {
                 return giveUp(messages.getFirst(), e);
             }
             int half = messages.size() / 2;
-            return book(messages.subList(0, half))
+            return book(messages.subList(0, half), cameNs)
                     .thenCombine(
-                            book(messages.subList(half, messages.size())),
+                            book(messages.subList(half, messages.size()), cameNs),
                             (first, second) -> Stream.concat(first.stream(), second.stream())
                                     .toList());
         }

@@ -47,7 +47,7 @@ public final class FixGateway implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final NodeConfig node;
-    private final ClusterDirectory.OwnReplica replica;
+
     private final List<FixSession> sessions;
     private final FixMetrics counts;
     private final List<DropCopy> dropCopies = new ArrayList<>();
@@ -58,8 +58,7 @@ public final class FixGateway implements AutoCloseable {
     private @Nullable ShardSender sender;
     private @Nullable ClusterDirectory directory;
 
-    private FixGateway(ClusterFolder folder, NodeConfig node, ClusterDirectory.OwnReplica replica) {
-        this.replica = replica;
+    private FixGateway(ClusterFolder folder, NodeConfig node) {
         this.folder = folder;
         this.node = node;
         sessions = folder.config().fixSessions().stream()
@@ -70,9 +69,8 @@ public final class FixGateway implements AutoCloseable {
     }
 
     /** Returns once the port listens. */
-    public static FixGateway start(
-            ClusterFolder folder, NodeConfig node, Access access, ClusterDirectory.OwnReplica replica) {
-        FixGateway gateway = new FixGateway(folder, node, replica);
+    public static FixGateway start(ClusterFolder folder, NodeConfig node, Access access) {
+        FixGateway gateway = new FixGateway(folder, node);
         try {
             gateway.listen(access);
             for (FixSession session : gateway.sessions) {
@@ -132,7 +130,7 @@ public final class FixGateway implements AutoCloseable {
             throws ConfigError {
         Shards cluster = shards();
         if (directory == null) {
-            directory = new ClusterDirectory(cluster.client(), node.shard(), replica);
+            directory = new ClusterDirectory(cluster.client(), node.shard());
         }
         DropCopy dropCopy = new DropCopy(
                 session,

@@ -42,8 +42,12 @@ final class Pipeline implements AutoCloseable {
 
     sealed interface Step {}
 
-    /** An application message to book. */
-    record Book(FixEnvelope message) implements Step {}
+    /** An application message to book, which had come by this {@link System#nanoTime}. */
+    record Book(FixEnvelope message, long cameNs) implements Step {
+        Book(FixEnvelope message) {
+            this(message, System.nanoTime());
+        }
+    }
 
     /** A doubt to raise about reports that are missing. */
     record OpenGap(String gap, String cause) implements Step {}

@@ -11,11 +11,13 @@ import static org.shortfall.fix.reports.Texts.wrapped;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
@@ -48,16 +51,20 @@ import org.shortfall.model.Side;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.TermsNews;
 
 /** Reports whose meaning depends on what came before, against real nodes. */
 class BookerTest {
-    private static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
     private static final String LEGS = "555=2|600=ACME|624=1|687=10|637=50|600=BETA|624=2|687=20|637=20";
 
     private static FixCluster cluster;
     private static int accounts;
 
     private final LocalDate dayZero = LocalDate.now(ZoneOffset.UTC).minusDays(1);
+
+    /** Each case has its own source, since a shard remembers the ExecIDs that stray amendments name.  */
+    private final FixSession session = FixSession.of("venue" + accounts, "4.4", "V");
+
     private Booker booker;
     private String account;
 
@@ -77,15 +84,13 @@ class BookerTest {
     @BeforeEach
     void open() {
         account = "A" + ++accounts;
-        cluster.buyer(SESSION, account);
+
+        cluster.buyer(session, account);
         restart();
     }
 
     private void restart() {
-        booker = new Booker(
-                SESSION,
-                cluster.client,
-                new ClusterDirectory(cluster.client, 1, cluster.nodes.get("a1")::vouchesForTerms));
+        booker = new Booker(session, cluster.client, new ClusterDirectory(cluster.client, 1));
     }
 
     private String at(int day, String time) {
@@ -155,7 +160,7 @@ class BookerTest {
 
     private Outcome load(String execId, int day, Side side, String instrument, long size, long price) {
         long timeNs = Times.toNs(dayZero.atTime(12, 0).toInstant(ZoneOffset.UTC));
-        ExecutionId id = new ExecutionId("venue", dayZero.plusDays(day), execId, account, side);
+        ExecutionId id = new ExecutionId(session.source(), dayZero.plusDays(day), execId, account, side);
         return cluster.client
                 .submit(new Execution(id, "", instrument, size, price * ONE, timeNs))
                 .join()
@@ -281,7 +286,7 @@ class BookerTest {
                         ? CompletableFuture.failedFuture(
                                 new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "no room"))
                         : method.invoke(cluster.client, args));
-        booker = new Booker(SESSION, tight, new ClusterDirectory(tight, 1, (_, _) -> false));
+        booker = new Booker(session, tight, new ClusterDirectory(tight, 1));
 
         assertThat(book(report("17=1|55=MANY11999|31=1|15=EUR"), report("17=2|15=EUR"), report("17=3")))
                 .containsExactly(REJECTED, REJECTED, SAVED);
@@ -661,7 +666,7 @@ class BookerTest {
         if (restarts) {
             restart();
         } else {
-            cluster.buyer(SESSION, account + "b");
+            cluster.buyer(session, account + "b");
             book(IntStream.range(0, 25_001)
                     .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|1=" + account + "b"))
                     .toArray(String[]::new));
@@ -791,7 +796,7 @@ class BookerTest {
     @Test
     void aLegForAnotherAccountIsBookedOnlyFromItsOwnReport() {
         String other = account + "b";
-        cluster.buyer(SESSION, other);
+        cluster.buyer(session, other);
         assertThat(book(report("17=S|442=3|" + LEGS.replace("637=50", "637=50|539=1|524=" + other + "|538=24"))))
                 .containsExactly(REJECTED);
         assertFlagged();
@@ -852,7 +857,7 @@ class BookerTest {
 
     @Test
     void aCaptureThatWasSavedUnderItsReportIdIsNotBookedAgain() {
-        ExecutionId id = new ExecutionId("venue", dayZero, "T1", account, Side.BUY);
+        ExecutionId id = new ExecutionId(session.source(), dayZero, "T1", account, Side.BUY);
         long noonNs = Times.toNs(dayZero.atTime(12, 0).toInstant(ZoneOffset.UTC));
         cluster.client
                 .submit(new Execution(id, "", "ACME", 10, 50 * ONE, noonNs))
@@ -986,7 +991,7 @@ class BookerTest {
     @Test
     void eachSideThatNamesAnAccountIsBooked() {
         String other = account + "b";
-        cluster.buyer(SESSION, other);
+        cluster.buyer(session, other);
         String trade = "35=AE|55=ACME|32=10|31=50|" + at(0, "12:00:00");
         assertThat(book(
                         Texts.message(trade, "571=1|552=2|54=1|1=" + account + "|54=2|453=1|448=" + other + "|452=24"),
@@ -994,5 +999,198 @@ class BookerTest {
                 .containsOnly(SAVED);
         assertHolds("ACME 20");
         assertThat(positions(other)).containsExactly("ACME -10");
+    }
+
+    private void restart(FixSession other) {
+        booker = new Booker(other, cluster.client, new ClusterDirectory(cluster.client, 1));
+    }
+
+    private static FixSession sessionOf(String source, @Nullable Map<String, BigDecimal> scales) {
+        return new FixSession(source, "4.4", "V", "SHORTFALL", null, null, null, null, null, null, scales, null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1=, true", "1=, false", "1=OTHER, true", "1=OTHER, false"})
+    void aStrayBustFlagsTheAccountThatGetsItsTradeByAnyRoute(String fields, boolean isFromAFile) {
+        book(report("17=B" + account + "|150=H|19=T" + account + "|" + fields));
+        restart();
+        if (isFromAFile) {
+            load("T" + account, 0, Side.BUY, "ACME", 10, 50);
+        } else {
+            book(report("17=T" + account));
+        }
+        assertFlagged("ACME 10");
+        book(report("17=B" + account + "|150=H|19=T" + account));
+        assertHolds();
+    }
+
+    @Test
+    void oneTradeUnderTwoSourcesFlagsItsAccount() {
+        book(report("17=1"), report("17=2"), report("17=3"));
+        restart(sessionOf("other", null));
+        book(report("17=1|32=7"), report("17=2|" + at(0, "12:00:05")), report("17=4"));
+        assertHolds("ACME 57");
+        book(report("17=3"));
+        assertFlagged("ACME 67");
+        book(report("17=5|150=H|19=3"));
+        dismissAll();
+        assertHolds("ACME 57");
+    }
+
+    @Test
+    void aFileUnderAnotherSourceIsComparedWithATradesOtherNames() {
+        restart(sessionOf("other", null));
+        book(wrapped(report("17=64:M:101TN0000007")));
+        load("64:M:101TN0000007", 0, Side.BUY, "ACME", 10, 50);
+        assertFlagged("ACME 20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"55=, true", "55=, false", "55=ES, true", "55=ES, false"})
+    void aCorrectionThatComesBeforeItsTradeIsScaledInItsTerms(String symbol, boolean inOneBatch) {
+        restart(sessionOf(session.source(), Map.of("ESH7", new BigDecimal("0.01"))));
+        String first = report("17=C|150=G|19=1|32=1|31=4800|" + symbol);
+        String second = report("17=D|150=G|19=C|32=2|31=4900|" + symbol);
+        if (!inOneBatch) {
+            assertThat(book(second, first)).containsOnly(REJECTED);
+            assertFlagged();
+        }
+        String trade = report("17=1|55=ESH7|32=1|31=5000");
+        book(inOneBatch ? new String[] {second, first, trade} : new String[] {trade});
+        assertHolds("ESH7 2");
+        assertEquity("100");
+    }
+
+    @Test
+    void aReportIsReadWithTermsThatOnlyTheLeaderHasApplied() {
+        String name = "N" + account;
+        cluster.client.submit(Instrument.stock(name, 50 * ONE)).join();
+        ShortfallClient lagging = (ShortfallClient) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ShortfallClient.class},
+                (_, method, args) -> args != null
+                                && args.length == 3
+                                && args[1] instanceof Query.TermsSince(long since)
+                                && since > 0
+                                && args[2] != Consistency.CONFIRMED
+                        ? CompletableFuture.completedFuture(
+                                new Seen<>(new TermsNews(since, List.of()), cluster.client.token()))
+                        : method.invoke(cluster.client, args));
+        booker = new Booker(session, lagging, new ClusterDirectory(lagging, 1));
+        assertThat(book(report("17=1|55=" + name))).containsExactly(SAVED);
+        cluster.client.submit(new Alias("BETA", "X" + account)).join();
+        assertThat(book(report("17=2|55=" + name + "|48=X" + account))).containsExactly(REJECTED);
+    }
+
+    private String summary(String fields) {
+        return report(
+                "55=PAIR|442=3|31=0|" + fields + "|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=1|637=20");
+    }
+
+    private String unpriced(String fields) {
+        return summary(fields).replaceAll("637=\\d+\001", "");
+    }
+
+    private String sale(String fields) {
+        return report("55=BETA|54=2|31=20|" + fields);
+    }
+
+    /** A letter for each message: S and T are summaries, and the digits their legs. A bar ends a batch. */
+    @ParameterizedTest
+    @ValueSource(strings = {"S12T34", "12S34T", "S|1|2|T|3|4", "1|2|S|3|4|T", "ST1234", "1234ST", "S12T34|S12T34"})
+    void theChargesOfASummaryWithNoLegPricesGoWithItsFirstLeg(String order) {
+        Map<Integer, String> messages = Map.of(
+                (int) 'S',
+                unpriced("17=S|12=10"),
+                (int) 'T',
+                unpriced("17=T|12=10"),
+                (int) '1',
+                report("17=1|442=2"),
+                (int) '2',
+                sale("17=2|442=2"),
+                (int) '3',
+                report("17=3|442=2"),
+                (int) '4',
+                sale("17=4|442=2"));
+        for (String batch : order.split("\\|", -1)) {
+            book(batch.chars().mapToObj(messages::get).toArray(String[]::new));
+        }
+        assertHolds("ACME 20", "BETA -20");
+        assertEquity("-20");
+        restart();
+        book(messages.get((int) 'T'), messages.get((int) '1'), messages.get((int) 'S'));
+        book(report("17=5|150=H|19=3"), sale("17=6|150=H|19=4"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSummaryWithNoLegPricesAndItsLegsAreChargedOnce(boolean isSummaryFirst) {
+        book(isSummaryFirst ? new String[] {unpriced("17=S|12=10")} : new String[0]);
+        book(report("17=1|442=2|12=5"), sale("17=2|442=2|12=5"), unpriced("17=S|12=10"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+    }
+
+    @Test
+    void chargesThatWaitForALegAcrossARestartFlagTheAccount() {
+        book(unpriced("17=S|12=10"));
+        restart();
+        book(report("17=1|442=2"), sale("17=2|442=2"));
+        assertFlagged("ACME 10", "BETA -10");
+        book(unpriced("17=S|12=10"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+    }
+
+    @Test
+    void theFeeOfAnUnmarkedFirstLegIsNotBookedFromItsSummaryToo() {
+        book(sale("17=2|136=1|137=200"), report("17=1"), summary("17=S|136=1|137=200"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, S, true", "true, 1, true", "true, 2, true", "true, S, false", "false, 2, false"})
+    void aCorrectionLeavesTheChargesOfTheOtherFormAlone(boolean isSummaryFirst, String corrected, boolean isFlagged) {
+        book(isSummaryFirst ? new String[] {summary("17=S|12=200")} : new String[0]);
+        book(report("17=1|442=2|12=100"), sale("17=2|442=2|12=100"), summary("17=S|12=200"));
+        String fields = "17=C|150=G|19=" + corrected;
+        book(
+                switch (corrected) {
+                    case "S" -> summary(fields + "|12=200");
+                    case "1" -> report(fields + "|442=2|12=100");
+                    default -> sale(fields + "|442=2|12=100");
+                });
+        assertEquity("-200");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"O1, O2", "CHILD, CHILD", "NONE, NONE"})
+    void unmarkedLegsOfOtherOrdersAreFlaggedWhateverTheirTime(String firstOrder, String secondOrder) {
+        for (String time : List.of("12:00:00", "12:00:07")) {
+            for (boolean isSummaryFirst : List.of(false, true)) {
+                open();
+                book(isSummaryFirst ? new String[] {summary("17=S")} : new String[0]);
+                book(summary("17=U|37=U|32=3|" + at(0, "11:00:00")));
+                book(
+                        report("17=1|37=" + firstOrder + "|" + at(0, time)),
+                        sale("17=2|37=" + secondOrder + "|" + at(0, time)));
+                book(summary("17=S"));
+                assertThat(cluster.margin(account).incomplete())
+                        .as("at %s, summary first: %s", time, isSummaryFirst)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void anOutrightTradeBesideASpreadAndARepeatedSpreadFlagNobody() {
+        book(report("17=1|37=A"), sale("17=2|37=A"), summary("17=S|37=A"));
+        book(summary("17=T|37=B"), report("17=3|37=B"), sale("17=4|37=B"));
+        book(summary("17=U|37=C"), report("17=5|37=D|" + at(0, "12:00:07")));
+        assertHolds("ACME 40", "BETA -30");
     }
 }

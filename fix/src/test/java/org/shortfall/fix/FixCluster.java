@@ -56,7 +56,7 @@ final class FixCluster implements AutoCloseable {
 
     void startGateway() {
         Node node = nodes.get(gatewayNode);
-        gateway = FixGateway.start(folder, folder.config().node(gatewayNode), node.access(), node::vouchesForTerms);
+        gateway = FixGateway.start(folder, folder.config().node(gatewayNode), node.access());
     }
 
     /** The gateway stops with no Logout, and another node's starts. */

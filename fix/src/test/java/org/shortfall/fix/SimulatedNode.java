@@ -88,8 +88,7 @@ final class SimulatedNode implements Scheduler {
                     EngineSettings.accepting(config, List.of(session)),
                     Map.of(),
                     disk,
-                    new Booker(
-                            session, way.client(), new ClusterDirectory(way.client(), config.shard(), (_, _) -> false)),
+                    new Booker(session, way.client(), new ClusterDirectory(way.client(), config.shard())),
                     new Reporter(session, config.name(), way, this),
                     new FixMetrics(List.of(session)),
                     this);

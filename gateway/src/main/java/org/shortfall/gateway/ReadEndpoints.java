@@ -108,7 +108,8 @@ final class ReadEndpoints {
     /** A read that finds nothing has no envelope, so a query that finds nothing is asked for one. */
     private CompletableFuture<HttpReply> noSuchAccount(HttpCall call, String account) {
         return askAbout(call, new Query.Terms(List.of()))
-                .thenApply(seen -> seen.isBehind()
+                .thenApply(seen -> seen.behind().values().stream()
+                                .anyMatch(reason -> reason.cause() != Reason.Cause.SHARD_FULL)
                         ? HttpFailure.busy("this node knows of no account " + account + ", but " + whyBehind(seen))
                         : new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account))
                 .thenApply(HttpFailure::reply);

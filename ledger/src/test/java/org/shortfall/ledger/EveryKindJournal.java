@@ -64,6 +64,7 @@ import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StrayAmendment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Tick;
@@ -311,6 +312,9 @@ final class EveryKindJournal {
             case TERMS_DISMISSAL ->
                 new TermsDismissal(
                         pick(List.of(option(), OPTION_ON_NOTHING)), random.nextInt(4) == 0, "ann", "they stand");
+            case STRAY_AMENDMENT ->
+                new StrayAmendment(
+                        (UnbookedAmendment) input(InputKind.UNBOOKED_AMENDMENT), List.of("e" + (sequence + 1)));
             case TICK -> new Tick(name, price(name), pastNs(), random.nextInt(5) == 0);
             case UNBOOKED_AMENDMENT ->
                 new UnbookedAmendment((UnbookedReport) input(InputKind.UNBOOKED_REPORT), today(), "5 at 7");

@@ -50,6 +50,7 @@ public sealed interface Input {
                     Split,
                     TermsDismissal,
                     SourceGap,
+                    StrayAmendment,
                     GapDismissal,
                     SymbolChange,
                     Tick {}

@@ -17,6 +17,9 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** What the name of either form's choice begins with, even if there is no order. */
     public static final String LEGS_OF = "legs of ";
 
+    /** Goes before the ExecID of a summary with no leg prices, in a name of the leg that bears its charges. */
+    public static final String SUMMARY = "charged summary ";
+
     public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
 
     public OrderFill {

@@ -96,11 +96,15 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.STALE,
                 false,
                 "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed"),
-        BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number"),
         LOOK_ALIKE(
                 Flag.INCOMPLETE,
                 false,
                 "inputs wait for an undefined account whose name is much like this one's: define it, or dismiss them"),
+        SHARD_FULL(Flag.STALE, false, "the shard has no room, and is refusing fills"),
+        BOOKED_TWICE(
+                Flag.INCOMPLETE,
+                true,
+                "an account in another shard has an input with the same number, or another source has the same trade"),
         ESTIMATED_FRACTION(
                 Flag.INCOMPLETE, false, "a split came late, so its fraction of a share was paid at a later price"),
         UNSURE_MERGER(

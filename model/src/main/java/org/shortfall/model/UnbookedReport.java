@@ -34,6 +34,11 @@ public record UnbookedReport(
         cause = text.detail();
     }
 
+    /** The same doubt, for the account that has the trade which the report amends. */
+    public UnbookedReport forHolderOf(ExecutionId trade) {
+        return new UnbookedReport(trade.source(), trade.tradeDate(), execId, trade.account(), trade.side(), "", cause);
+    }
+
     public Reason reason() {
         String known = Stream.of(side == null ? "" : side.name(), tradeDate == null ? "" : tradeDate.toString())
                 .filter(part -> !part.isEmpty())

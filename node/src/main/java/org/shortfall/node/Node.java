@@ -85,11 +85,6 @@ public final class Node implements AutoCloseable {
         return Access.of(cluster.adminToken(), hash -> running.grantOf(hash));
     }
 
-    /** Whether this node is in touch, has reached position {@code seen}, and knows of no change to instruments since {@code copiedAt}. */
-    public boolean vouchesForTerms(long copiedAt, long seen) {
-        return running.vouchesForTerms(copiedAt, seen);
-    }
-
     /** The wall time that this node's shard agrees on, unless the node can't tell. */
     public OptionalLong agreedTimeNs() {
         return running.agreedTimeNs();

@@ -118,10 +118,6 @@ final class RunningReplica implements AutoCloseable {
         return replica.agreedClock().settledNs();
     }
 
-    boolean vouchesForTerms(long copiedAt, long seen) {
-        return replica.vouchesForTerms(copiedAt, seen);
-    }
-
     Grant grantOf(String tokenHash) {
         return replica.grantOf(tokenHash);
     }

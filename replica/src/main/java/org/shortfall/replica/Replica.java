@@ -197,7 +197,8 @@ public final class Replica {
         Checkpoints checkpoints = new Checkpoints(settings.snapshotEveryBytes(), hashes, clock);
         intake = new Intake(sequencer, admission, versions, checkpoints, agreed, environment::after);
         submissions = new Submissions(boot, self, intake, clock, environment);
-        Answers answers = new Answers(desk.freshness(), lateTicks, progress, clock);
+        Answers answers = new Answers(
+                desk.freshness(), lateTicks, progress, () -> !room().shortage().isEmpty(), clock);
         stream = new ShortfallStream(answers, stages.applyThread());
         warmUp = new WarmUp(desk.freshness(), progress, agreed);
         index = new FillIndex(
@@ -291,18 +292,6 @@ public final class Replica {
     /** What this replica knows of the API token with this hash. Safe on any thread. */
     public Grant grantOf(String tokenHash) {
         return progress.grantOf(tokenHash, clock.monotonicNs());
-    }
-
-    /**
-     * Whether a copy of the shard's catalogue as of this position has every change that this replica has applied. False
-     * if the replica is out of touch or behind what the caller has seen, and so can't say. Safe on any thread.
-     */
-    public boolean vouchesForTerms(long copiedAt, long seen) {
-        Ledger ledger = progress.readable();
-        return ledger != null
-                && progress.isInTouch(clock.monotonicNs())
-                && ledger.applied().position() >= seen
-                && !ledger.hasTermsNews(copiedAt);
     }
 
     public Forks forks() {

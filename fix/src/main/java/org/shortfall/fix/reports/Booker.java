@@ -50,11 +50,17 @@ public final class Booker {
      * Takes the text of application messages, in the order received, and may wait for look-ups. It completes once all their fills
      * and doubts are saved. If it fails, call again with the same messages.
      *
+     * @param cameNs the {@link System#nanoTime} by which all had come
      * @throws CompletionException if a look-up fails. No later message may then be given before these, as it would be read
      *     without them
      */
+    public CompletableFuture<List<Settled>> book(List<String> messages, long cameNs) {
+        return save(planner.plan(messages, cameNs));
+    }
+
+    /** The same, for messages that have just come. */
     public CompletableFuture<List<Settled>> book(List<String> messages) {
-        return save(planner.plan(messages));
+        return book(messages, System.nanoTime());
     }
 
     private CompletableFuture<List<Settled>> save(Planner.Planned planned) {

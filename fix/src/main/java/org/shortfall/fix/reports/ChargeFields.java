@@ -26,6 +26,9 @@ import org.shortfall.model.naming.Denomination;
  * @param price as it is booked
  */
 record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBeStock, long price) {
+    static final String COMMISSION = "commission";
+    static final String INTEREST = "accrued interest";
+
     private static final List<Field> AMOUNTS =
             List.of(Field.COMMISSION, Field.MISC_FEE_AMT, Field.ACCRUED_INTEREST_AMT);
 
@@ -45,6 +48,14 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         return Stream.of(heading.own(), shared(heading))
                 .flatMap(tags -> AMOUNTS.stream().flatMap(tags::every))
                 .anyMatch(amount -> !amount.matches("[-0. ]*"));
+    }
+
+    /** Whether one is a percentage of the trade's value. */
+    static boolean dependOnContract(Heading heading) {
+        return Stream.of(heading.own(), shared(heading))
+                .flatMap(
+                        tags -> Stream.of(Field.COMM_TYPE, Field.MISC_FEE_BASIS).flatMap(tags::every))
+                .anyMatch(basis -> basis.matches("0*2"));
     }
 
     private static Tags shared(Heading heading) {
@@ -77,7 +88,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
                 case "2" -> amount.multiply(gross(own, Field.COMM_CURRENCY));
                 default -> throw own.invalid(Field.COMM_TYPE, "per unit, a percentage or absolute");
             };
-            add(byKind, "commission", own.text(Field.COMM_CURRENCY), amount);
+            add(byKind, COMMISSION, own.text(Field.COMM_CURRENCY), amount);
         }
         for (Tags fee : fees(where(Field.MISC_FEE_AMT))) {
             BigDecimal amount = fee.number(Field.MISC_FEE_AMT);
@@ -95,7 +106,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         }
         if (where(Field.ACCRUED_INTEREST_AMT).has(Field.ACCRUED_INTEREST_AMT)) {
             BigDecimal amount = where(Field.ACCRUED_INTEREST_AMT).number(Field.ACCRUED_INTEREST_AMT);
-            add(byKind, "accrued interest", "", amount.signum() == 0 ? amount : paidBySide(amount));
+            add(byKind, INTEREST, "", amount.signum() == 0 ? amount : paidBySide(amount));
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);

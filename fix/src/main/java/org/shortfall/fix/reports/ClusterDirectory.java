@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -17,7 +18,8 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
 /**
- * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: each batch asks the node's own replica whether anything has changed, and only if that can't vouch for it is the cluster asked. Safe on any thread.
+ * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: a message
+ * is read only once the leader has said, since it came, whether anything has changed. Safe on any thread.
  */
 public final class ClusterDirectory {
     /** The whole is fetched again if names changed while it was read. A long run of changes must not hold up fills. */
@@ -26,12 +28,6 @@ public final class ClusterDirectory {
     /** Each batch waits for an answer while the copy is another shard's. */
     private static final long AWAY_NS = Duration.ofMinutes(1).toNanos();
 
-    /** The replica in this process. */
-    public interface OwnReplica {
-        /** Whether it has reached position {@code seen}, and knows of no change to instruments since {@code copiedAt}. */
-        boolean vouchesForTerms(long copiedAt, long seen);
-    }
-
     /** It has all that the shard had done before this position. */
     private record Copy(int shard, long position, ListedDirectory directory) {
         static Copy empty(int shard) {
@@ -39,53 +35,55 @@ public final class ClusterDirectory {
         }
     }
 
+    /** One answer serves all the messages that had come before it was asked for. */
+    private record Confirmed(long askedNs, Directory directory) {}
+
     private final ShortfallClient client;
     private final int ownShard;
-    private final OwnReplica ownReplica;
+
     private volatile Copy copy;
     private long turnedNs;
 
-    public ClusterDirectory(ShortfallClient client, int ownShard, OwnReplica ownReplica) {
+    private volatile @Nullable Confirmed confirmed;
+
+    public ClusterDirectory(ShortfallClient client, int ownShard) {
         this.client = client;
         this.ownShard = ownShard;
-        this.ownReplica = ownReplica;
+
         copy = Copy.empty(ownShard);
     }
 
     /**
-     * The instruments as this node has them. It is the same object for as long as nothing changes.
+     * The instruments with every change that was saved before this {@link System#nanoTime}. It is the same object for as long as nothing changes.
      *
      * @throws CompletionException if the cluster had to be asked, and could not be
      */
-    Directory present() {
-        Copy last = copy;
-        return last.shard == ownShard
-                        && ownReplica.vouchesForTerms(
-                                last.position, client.token().position(ownShard))
-                ? last.directory
-                : checked(Consistency.SESSION);
+    Directory asOf(long timeNs) {
+        Confirmed last = confirmed;
+        if (last != null && last.askedNs - timeNs > 0) {
+            return last.directory;
+        }
+        long askedNs = System.nanoTime();
+        Directory directory = checked();
+        confirmed = new Confirmed(askedNs, directory);
+        return directory;
     }
 
-    /** The same, as the leader has them. */
-    Directory confirmed() {
-        return checked(Consistency.CONFIRMED);
-    }
-
-    private Directory checked(Consistency consistency) {
+    private Directory checked() {
         Copy asked = copy.shard == ownShard ? copy : turnBackIfDue();
         try {
-            return List.of().equals(ask(asked, consistency).join().defined()) ? asked.directory : update(consistency);
+            return List.of().equals(ask(asked).join().defined()) ? asked.directory : update();
         } catch (CompletionException e) {
             turnFrom(asked.shard);
             throw e;
         }
     }
 
-    private synchronized Directory update(Consistency consistency) {
-        TermsNews news = ask(copy, consistency).join();
+    private synchronized Directory update() {
+        TermsNews news = ask(copy).join();
         for (int fetches = 0; news.defined() == null && fetches < MOST_FETCHES; fetches++) {
             copy = new Copy(copy.shard, news.position(), fetch(copy.shard));
-            news = ask(copy, Consistency.CONFIRMED).join();
+            news = ask(copy).join();
             if (news.position() == copy.position) {
                 break;
             }
@@ -115,8 +113,8 @@ public final class ClusterDirectory {
                 .value();
     }
 
-    private CompletableFuture<TermsNews> ask(Copy about, Consistency consistency) {
-        return client.query(about.shard, new Query.TermsSince(about.position), consistency)
+    private CompletableFuture<TermsNews> ask(Copy about) {
+        return client.query(about.shard, new Query.TermsSince(about.position), Consistency.CONFIRMED)
                 .thenApply(Seen::value);
     }
 

@@ -26,6 +26,10 @@ record Extras(
         return new Extras(others, flaw, namesNoKind, busted, execId, isPossResend);
     }
 
+    Extras withFlaw(String why) {
+        return new Extras(List.of(), why, namesNoKind, busted, execId, isPossResend);
+    }
+
     /** Empty if there is nothing to say. */
     List<ReportDetails> details(ExecutionId id, boolean isOfTrade) {
         return charges.isEmpty() && !namesNoKind && busted == null

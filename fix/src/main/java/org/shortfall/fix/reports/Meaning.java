@@ -20,7 +20,7 @@ import org.shortfall.model.UnknownTime;
  * @param refs the names that a refused bust or correction gives its trade
  * @param extras one for each notice
  * @param amends null unless it is a bust or a correction
- * @param isTentative it is refused, or is in an undefined instrument, which a very recent definition might change
+ *
  * @param refused the trades that it reports, if it is refused
  * @param text the message, if it must be read again once its trade is found; otherwise empty
  */
@@ -35,7 +35,7 @@ record Meaning(
         List<UnknownTime> unknownTimes,
         List<Extras> extras,
         @Nullable Amends amends,
-        boolean isTentative,
+
         List<Refused> refused,
         String text) {
     /** Its size is null if that can't be read. */

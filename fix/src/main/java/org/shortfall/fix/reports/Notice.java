@@ -9,6 +9,9 @@ import org.shortfall.model.Quantity;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
 sealed interface Notice {
+    /** Empty if it names none. */
+    String order();
+
     /** Its fills, if it reports a new trade that has other names than its ExecID. */
     default List<CapturedFill> captured() {
         return switch (this) {
@@ -45,6 +48,7 @@ sealed interface Notice {
     record Spread(
             ExecutionId id,
             String order,
+            long timeNs,
             List<Execution> legs,
             String flaw,
             List<String> legAccounts,
@@ -70,11 +74,25 @@ sealed interface Notice {
             boolean isBareRepeat,
             boolean isTimed) {}
 
-    /** A correction, or with no figures a bust. */
-    record Amended(Target target, @Nullable Figures figures) implements Notice {}
+    /**
+     * A correction, or with no figures a bust.
+     *
+     * @param needsItsTrade its figures depend on the instrument that was traded, which it does not name
+     */
+    record Amended(Target target, @Nullable Figures figures, boolean needsItsTrade) implements Notice {
+        @Override
+        public String order() {
+            return target.order();
+        }
+    }
 
     /** The same for all the legs of a summary. */
-    record SpreadAmended(Target target, boolean isBust, List<Execution> legs) implements Notice {}
+    record SpreadAmended(Target target, boolean isBust, List<Execution> legs) implements Notice {
+        @Override
+        public String order() {
+            return target.order();
+        }
+    }
 
     /** What a correction gives its trade. The instrument is empty if it stays. */
     record Figures(String instrument, Quantity size, long price) {}
@@ -89,6 +107,7 @@ sealed interface Notice {
      */
     record Target(
             ExecutionId id,
+            String order,
             List<String> refs,
             boolean isDated,
             long timeNs,

@@ -3,6 +3,7 @@ package org.shortfall.fix.reports;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Quantity;
@@ -24,6 +25,7 @@ final class PlainFills {
         long sizeMillionths;
         long price;
         long timeNs;
+        long turn;
 
         /** The order, the account, the ExecID, the book and the instrument, each after its length. */
         char[] texts = {};
@@ -41,7 +43,8 @@ final class PlainFills {
 
     private long added;
 
-    void add(Execution fill, String order) {
+    /** @param turn never falls */
+    void add(Execution fill, String order, long turn) {
         if (slots.size() < MOST) {
             slots.add(new Slot());
         }
@@ -56,6 +59,7 @@ final class PlainFills {
         slot.sizeMillionths = fill.exactSize().millionths();
         slot.price = fill.price();
         slot.timeNs = fill.timeNs();
+        slot.turn = turn;
         write(slot, order, id.account(), id.execId(), fill.book(), fill.instrument());
     }
 
@@ -73,16 +77,19 @@ final class PlainFills {
         return found.reversed();
     }
 
-    /** Whether one of the latest {@code most} fills, of whatever order, has this leg's account, figures and time. */
-    boolean hasTwin(Execution leg, int most) {
-        for (long number = added; number > Math.max(0, added - most); number--) {
+    /** Whether a fill since this turn, of one of these orders, has the leg's account and figures. */
+    boolean hasTwin(Execution leg, boolean isAtItsTime, long sinceTurn, Predicate<String> orders) {
+        for (long number = added;
+                number > Math.max(0, added - MOST) && slots.get(placeOf(number)).turn >= sinceTurn;
+                number--) {
             Slot slot = slots.get(placeOf(number));
-            if (SpreadOrder.isSameTime(slot.timeNs, leg.timeNs())
+            if ((!isAtItsTime || SpreadOrder.isSameTime(slot.timeNs, leg.timeNs()))
                     && slot.price == leg.price()
                     && slot.sizeMillionths == leg.exactSize().millionths()
                     && slot.isSale == (leg.id().side() == Side.SELL)
                     && text(slot, 1).equals(leg.account())
-                    && text(slot, 4).equals(leg.instrument())) {
+                    && text(slot, 4).equals(leg.instrument())
+                    && orders.test(text(slot, 0))) {
                 return true;
             }
         }

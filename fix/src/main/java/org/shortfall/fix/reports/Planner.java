@@ -1,11 +1,15 @@
 package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -71,28 +75,18 @@ final class Planner {
         sightings = new Sightings(client, unsaved);
         reader = new ReportReader(session, Directory.of(List.of()));
         spreads = new Spreads(sightings);
-        spreadCharges = new SpreadCharges(sightings);
+        spreadCharges = new SpreadCharges(sightings, spreads);
         namesakes = new Namesakes(sightings);
         targets = new Targets(sightings, spreads);
     }
 
-    synchronized Planned plan(List<String> messages) {
-        return plan(translate(messages), false);
+    synchronized Planned plan(List<String> messages, long cameNs) {
+        return plan(read(messages, directory.asOf(cameNs)), false);
     }
 
     /** For messages whose {@link OrderFill}s were refused. */
     synchronized Planned planAgain(List<Meaning> meanings) {
         return plan(meanings, true);
-    }
-
-    /** The leader is asked only before a report is refused, or left to wait for its instrument. */
-    private List<Meaning> translate(List<String> messages) {
-        List<Meaning> meanings = read(messages, directory.present());
-        if (meanings.stream().noneMatch(Meaning::isTentative)) {
-            return meanings;
-        }
-        Directory confirmed = directory.confirmed();
-        return reader.uses(confirmed) ? meanings : read(messages, confirmed);
     }
 
     private List<Meaning> read(List<String> messages, Directory instruments) {
@@ -127,18 +121,42 @@ final class Planner {
         Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin());
         try {
             for (Meaning meaning : meanings) {
-                Plan plan = plan(meaning, wereRefused);
-                planned.plans.add(plan);
-                plan.before.forEach(planned.batch.inputs::add);
-                plan.reports.forEach(planned.batch.inputs::add);
-                plan.notes.forEach(planned.batch.inputs::add);
+                add(plan(meaning, wereRefused), planned);
             }
             planned.plans.forEach(plan -> plan.later.forEach(planned.batch.inputs::add));
+            if (targets.holdsAny()) {
+                addHeld(planned.batch.inputs);
+            }
         } catch (RuntimeException e) {
             unsaved.failed(planned.batch);
             throw e;
         }
         return planned;
+    }
+
+    private static void add(Plan plan, Planned planned) {
+        planned.plans.add(plan);
+        plan.before.forEach(planned.batch.inputs::add);
+        plan.reports.forEach(planned.batch.inputs::add);
+        plan.notes.forEach(planned.batch.inputs::add);
+    }
+
+    /** Adds the corrections that were held for the batch's trades, and then those that were held for them. They have had their answers. */
+    private void addHeld(List<Input> inputs) {
+        Set<Meaning> added = new HashSet<>();
+        for (int i = 0; i < inputs.size(); i++) {
+            ExecutionId name = switch (Unsaved.withoutOrder(inputs.get(i))) {
+                case Report report -> (ExecutionId) report.id();
+                case ExecutionAlias alias -> alias.id();
+                default -> null;
+            };
+            for (Meaning held : name == null ? List.<Meaning>of() : targets.heldFor(name)) {
+                if (added.add(held)) {
+                    Plan plan = plan(held, false);
+                    Stream.of(plan.before, plan.reports, plan.notes, plan.later).forEach(inputs::addAll);
+                }
+            }
+        }
     }
 
     /** Those of the common notices. The rest are rare enough to ask for themselves. */
@@ -204,6 +222,12 @@ final class Planner {
         Step step = step(notice, extras, wasRefused, plan.meaning);
         step.reports().forEach(plan.reports::add);
         step.notes().forEach(plan.notes::add);
+        if (notice instanceof Notice.Spread spread
+                && spread.legs().isEmpty()
+                && !extras.charges().isEmpty()) {
+            spreadCharges.ofUnpriced(spread, extras.charges(), plan.notes);
+            return plan.refused(step.refusal());
+        }
         if (!step.refusal().isEmpty()) {
             return plan.refused(step.refusal());
         }
@@ -212,12 +236,12 @@ final class Planner {
                 ExecutionId id = traded.execution().id();
                 ExecutionId asRead = ((Notice.Traded) read).execution().id();
                 plan.later.addAll(Namesakes.otherName(asRead, id, extras));
-                plan.notes.addAll(targets.forLateTrade(asRead));
+
                 yield id;
             }
             case Notice.Spread spread -> {
                 plan.later.addAll(Namesakes.namesOfSummary(spread));
-                spread.legs().forEach(leg -> plan.notes.addAll(targets.forLateTrade(leg.id())));
+
                 yield spread.legs().isEmpty()
                         ? spread.id()
                         : spread.legs().getFirst().id();
@@ -226,13 +250,13 @@ final class Planner {
                 (ExecutionId) ((Report) step.reports().getFirst()).id();
         };
         boolean isOfTrade = plan.meaning.amends() == null;
-        extras.withCharges(chargesToBook(notice, extras, charged, plan))
-                .details(charged, isOfTrade)
+        Extras own = withChargesToBook(notice, extras, charged, plan.notes);
+        own.details(charged, isOfTrade)
                 .forEach((!isOfTrade ? plan.before : correctsCharges ? plan.notes : plan.later)::add);
-        if (extras.flaw().isEmpty()) {
+        if (own.flaw().isEmpty()) {
             return plan;
         }
-        String cause = "the trade is booked without its charges: " + extras.flaw();
+        String cause = "the trade is booked without its charges: " + own.flaw();
         plan.notes.add(new UnbookedReport(
                 charged.source(),
                 charged.tradeDate(),
@@ -244,24 +268,21 @@ final class Planner {
         return plan.refused(cause);
     }
 
-    private List<Charge> chargesToBook(Notice notice, Extras extras, ExecutionId charged, Plan plan) {
-        if (extras.charges().isEmpty()) {
-            return extras.charges();
+    private Extras withChargesToBook(Notice notice, Extras extras, ExecutionId charged, List<Input> notes) {
+        String order = notice.order();
+        List<Charge> stated = extras.charges();
+        if (order.isEmpty()) {
+            return extras;
+        } else if (notice instanceof Notice.Traded traded) {
+            List<Charge> taken = spreadCharges.ofFill(traded, stated, notes);
+            return stated.isEmpty() ? extras : extras.withCharges(taken);
+        } else if (stated.isEmpty()) {
+            return extras;
         }
-        return switch (notice) {
-            case Notice.Traded leg
-            when !leg.order().isEmpty() && spreads.asksAbout(leg) ->
-                spreadCharges.ofThisForm(extras.charges(), charged, leg.order(), false, plan.notes::add);
-            case Notice.Spread summary
-            when !summary.order().isEmpty() ->
-                spreadCharges.ofThisForm(
-                        extras.charges(),
-                        charged,
-                        summary.order(),
-                        true,
-                        summary.legs().isEmpty() ? _ -> {} : plan.notes::add);
-            default -> extras.charges();
-        };
+        boolean isSummary = !(notice instanceof Notice.Amended);
+        return !(notice instanceof Notice.Spread) && spreadCharges.hasOtherForm(charged, order, isSummary, notes)
+                ? extras.withFlaw("its order has charges from " + (isSummary ? "the reports of its legs" : "summaries"))
+                : extras.withCharges(spreadCharges.ofThisForm(stated, charged, order, isSummary, notes));
     }
 
     private static void addClaims(Input report, Meaning meaning, List<Input> notes) {

@@ -71,8 +71,7 @@ final class ReportReader {
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
             return new Meaning(
-                    type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), List.of(), null, false,
-                    List.of(), "");
+                    type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), List.of(), null, List.of(), "");
         }
         Form form = formOf(reportType, isWrapped);
         boolean isCapture = form == Form.TRADE_CAPTURE;
@@ -99,10 +98,6 @@ final class ReportReader {
             List<UnknownTime> times = report.has(Field.TRANSACT_TIME)
                     ? List.of()
                     : headings.stream().flatMap(Heading::unknownTime).toList();
-            boolean isTentative = securities.lacksDefinition()
-                    || (!isIdle
-                            && notices.getFirst() instanceof Notice.Spread spread
-                            && !spread.flaw().isEmpty());
             return new Meaning(
                     type,
                     givenId,
@@ -114,7 +109,6 @@ final class ReportReader {
                     times,
                     extras,
                     headings.getFirst().amends(),
-                    isTentative,
                     List.of(),
                     textIfNamesNoContract(text, headings.getFirst()));
         } catch (RuntimeException e) {
@@ -137,7 +131,6 @@ final class ReportReader {
                     List.of(),
                     List.of(),
                     headings.getFirst().amends(),
-                    true,
                     headings.stream().flatMap(Heading::refusedTrade).toList(),
                     "");
         }
@@ -186,7 +179,7 @@ final class ReportReader {
             return summary(heading, securities, event);
         }
         if (event == Event.BUST) {
-            return new Notice.Amended(target(heading, heading.id().side()), null);
+            return new Notice.Amended(target(heading, heading.id().side()), null, false);
         }
         InstrumentFields block = InstrumentFields.REPORT;
         ExecutionId id = heading.id();
@@ -200,7 +193,11 @@ final class ReportReader {
         securities.requireUnits(report, block, meant, size.toBigDecimal());
         long price = securities.price(report, block, meant, heading.currency());
         if (event == Event.CORRECTION) {
-            return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price));
+            boolean needsItsTrade = traded.isEmpty()
+                    && (name.isEmpty() || securities.namesNoKind(report, name))
+                    && (securities.pricesDependOnContract(name, heading.currency())
+                            || ChargeFields.dependOnContract(heading));
+            return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price), needsItsTrade);
         }
         return new Notice.Traded(
                 new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs()),
@@ -277,12 +274,19 @@ final class ReportReader {
         }
         try {
             return new Notice.Spread(
-                    heading.id(Side.BUY), heading.order(), legs.read(), "", List.of(), heading.capture());
+                    heading.id(Side.BUY),
+                    heading.order(),
+                    heading.tradeTimeNs(),
+                    legs.read(),
+                    "",
+                    List.of(),
+                    heading.capture());
         } catch (InvalidInputException e) {
             // It matters only if the legs don't come by themselves.
             return new Notice.Spread(
                     heading.id(Side.BUY),
                     heading.order(),
+                    heading.tradeTimeNs(),
                     List.of(),
                     String.valueOf(e.getMessage()),
                     legs.otherAccounts(),
@@ -302,6 +306,7 @@ final class ReportReader {
     private static Notice.Target target(Heading heading, Side side) {
         return new Notice.Target(
                 heading.id(side),
+                requireNonNullElse(Heading.ifReadable(heading::order), ""),
                 heading.refs(),
                 heading.isDated(),
                 heading.timeNs(),

@@ -40,17 +40,11 @@ final class Securities {
     private final Map<String, Set<String>> unchecked = new HashMap<>();
 
     private Contracts.@Nullable Found found;
-    private boolean lacksDefinition;
 
     Securities(FixSession session, Directory directory, Contracts contracts) {
         this.session = session;
         this.directory = directory;
         this.contracts = contracts;
-    }
-
-    /** Whether the report is in an instrument that is not defined. */
-    boolean lacksDefinition() {
-        return lacksDefinition;
     }
 
     Map<String, String> claims() {
@@ -89,6 +83,16 @@ final class Securities {
         return meansIt ? traded : name;
     }
 
+    /** Whether the price of a report that names no instrument, or what may be only a root, could be read otherwise in its trade's terms. */
+    boolean pricesDependOnContract(String name, String currency) {
+        Set<String> scaled = requireNonNullElse(session.priceScales(), Map.<String, BigDecimal>of())
+                .keySet();
+        return name.isEmpty()
+                ? !scaled.isEmpty() || !currency.isEmpty()
+                : scaled.stream()
+                        .anyMatch(other -> Roots.isRootOf(name, definition(name) != null, other, definition(other)));
+    }
+
     private static boolean namesAContract(String name, @Nullable Instrument defined) {
         return defined == null
                 ? Symbols.isExchangeName(name) || Symbols.isOsi(name)
@@ -107,7 +111,7 @@ final class Securities {
 
     private String noted(Contracts.Found contract) {
         found = contract;
-        lacksDefinition |= contract.defined() == null;
+
         return contract.name();
     }
 

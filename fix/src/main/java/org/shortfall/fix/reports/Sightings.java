@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
@@ -18,6 +20,7 @@ import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Sighting;
+import org.shortfall.model.StrayAmendment;
 import org.shortfall.protocol.service.Query;
 
 /** Tells which reports came before: those that the cluster has, and those of this session that are on their way. */
@@ -55,6 +58,18 @@ final class Sightings {
                 .toList();
         calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
+    }
+
+    /** Returns once every shard has it. One from before version 5 refuses it. */
+    void announce(StrayAmendment stray) {
+        try {
+            client.submitAll(List.of(stray)).join();
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof ShortfallException refusal)
+                    || refusal.reason() != ShortfallException.Reason.INVALID) {
+                throw e;
+            }
+        }
     }
 
     List<Sighting> forAnyone(Query.ReportedForAnyone query) {

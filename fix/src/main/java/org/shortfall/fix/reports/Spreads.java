@@ -33,16 +33,30 @@ final class Spreads {
     private static final int MOST_RECENT_FILLS = 50_000;
     private static final int NEARBY_ORDERS = 100;
 
+    /** No report has this order, so fills that name none are not taken for the legs of one. */
+    private static final String NO_ORDER = "\1";
+
     private record Key(String order, String account, LocalDate tradeDate) {
         Key(ExecutionId report, String order) {
             this(order, report.account(), report.tradeDate());
         }
     }
 
+    private record Figures(String account, String instrument, Quantity quantity, long price) {
+        Figures(Execution leg) {
+            this(leg.account(), leg.instrument(), leg.exactQuantity(), leg.price());
+        }
+    }
+
+    private record Summary(SpreadOrder order, List<Execution> legs) {}
+
     private final Sightings sightings;
     private final SequencedMap<Key, SpreadOrder> recent = new LinkedHashMap<>();
     private final PlainFills plain = new PlainFills();
-    private long latestSummaryNs;
+
+    /** For the figures of each leg that was lately booked from a summary, that summary. */
+    private final SequencedMap<Figures, Summary> summaries = new LinkedHashMap<>();
+
     private int recentFills;
     private long turns;
 
@@ -53,6 +67,11 @@ final class Spreads {
     /** Whether {@link #fill} will ask the cluster about it, as far as earlier batches show. */
     boolean asksAbout(Notice.Traded traded) {
         return traded.isLeg() || (!traded.order().isEmpty() && isTracked(traded));
+    }
+
+    /** Empty unless the order is known to be a spread, or may be one. */
+    Optional<SpreadOrder> orderOf(ExecutionId report, String order) {
+        return order.isEmpty() ? Optional.empty() : Optional.ofNullable(recent.get(new Key(report, order)));
     }
 
     private boolean isTracked(Notice.Traded traded) {
@@ -67,17 +86,18 @@ final class Spreads {
      */
     Step fill(Notice.Traded traded, boolean wasRefused) {
         Execution fill = traded.execution();
-        if (!traded.isLeg() && !isTracked(traded) && mayBeUnmarkedLeg(fill)) {
+        if (!traded.isLeg() && mayBeUnmarkedLeg(fill, traded.order())) {
             return leftInDoubt(List.of(fill));
         }
         if (traded.order().isEmpty() && !traded.isLeg()) {
+            plain.add(fill, NO_ORDER, ++turns);
             return Step.of(List.of(fill));
         }
         if (!traded.isLeg() && !wasRefused && !isTracked(traded)) {
             List<Execution> last = plain.of(fill.id(), traded.order(), 1);
             if (last.isEmpty() || last.getFirst().instrument().equals(fill.instrument())) {
                 turns += last.isEmpty() ? 1 : 0;
-                plain.add(fill, traded.order());
+                plain.add(fill, traded.order(), turns);
                 return Step.of(List.of(new OrderFill(fill, traded.order())));
             }
         }
@@ -92,6 +112,9 @@ final class Spreads {
             return leftInDoubt(List.of(fill));
         }
         order.hasMarkedLeg |= traded.isLeg();
+        if (books && !traded.isLeg()) {
+            plain.add(fill, traded.order(), turns);
+        }
         boolean isSpread = traded.isLeg()
                 || order.hasSummary
                 || order.anyReported()
@@ -128,7 +151,7 @@ final class Spreads {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
         List<Execution> legs = spread.legs();
-        legs.forEach(leg -> latestSummaryNs = leg.timeNs());
+
         return withOrder(spread.id(), spread.order(), order -> {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
@@ -149,6 +172,7 @@ final class Spreads {
                         return leftInDoubt(legs, "a trade is booked under the summary's own " + Field.EXEC_ID);
                     }
                     if (!legs.isEmpty()) {
+                        remember(new Summary(order, legs));
                         return take(order, legs, true, true).and(choose(fromSummaries, legs.getFirst()));
                     }
                     String firstLeg = ExecutionId.ofLeg(spread.id().execId(), 1);
@@ -184,17 +208,41 @@ final class Spreads {
                 .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
     }
 
-    /** With no mark either, only the time ties a fill to a summary. This is on the hot path. */
-    private boolean mayBeUnmarkedLeg(Execution fill) {
-        return SpreadOrder.isSameTime(latestSummaryNs, fill.timeNs())
-                && recent.reversed().values().stream()
-                        .takeWhile(order -> turns - order.turn < NEARBY_ORDERS)
-                        .anyMatch(order -> order.summarises(fill))
-                && !sightings.has(fill.id());
+    private void remember(Summary summary) {
+        summary.legs.forEach(leg -> summaries.putLast(new Figures(leg), summary));
+        while (summaries.size() > MOST_RECENT_FILLS) {
+            summaries.pollFirstEntry();
+        }
+    }
+
+    /** With no mark either, a fill is tied to a summary only by its time, or by being the last of all its legs. This is on the hot path. */
+    private boolean mayBeUnmarkedLeg(Execution fill, String order) {
+        Summary summary = summaries.isEmpty() ? null : summaries.get(new Figures(fill));
+        if (summary == null
+                || turns - summary.order.turn >= NEARBY_ORDERS
+                || summary.order.anyReported().isPresent()
+                || hasSummary(fill.id(), order)) {
+            return false;
+        }
+        boolean isTied = SpreadOrder.isSameTime(summary.legs.getFirst().timeNs(), fill.timeNs())
+                || (summary.legs.size() > 1
+                        && summary.legs.stream()
+                                .allMatch(
+                                        leg -> new Figures(leg).equals(new Figures(fill)) || isPlainFill(leg, false)));
+        return isTied && !sightings.has(fill.id());
     }
 
     private boolean areAllPlainFills(List<Execution> legs) {
-        return !legs.isEmpty() && legs.stream().allMatch(leg -> plain.hasTwin(leg, NEARBY_ORDERS));
+        return !legs.isEmpty() && legs.stream().allMatch(leg -> isPlainFill(leg, legs.size() == 1));
+    }
+
+    /** The legs of an order that has a summary of its own are accounted for. */
+    private boolean isPlainFill(Execution leg, boolean isAtItsTime) {
+        return plain.hasTwin(leg, isAtItsTime, turns - NEARBY_ORDERS, order -> !hasSummary(leg.id(), order));
+    }
+
+    private boolean hasSummary(ExecutionId report, String order) {
+        return orderOf(report, order).filter(known -> known.hasSummary).isPresent();
     }
 
     private static Step leftInDoubt(List<Execution> legs) {

@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
@@ -16,18 +17,18 @@ import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Report;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
+import org.shortfall.model.StrayAmendment;
+import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.protocol.service.Query;
 
 /** Finds the trade that a bust or correction is about. One that gives no TradeDate takes its trade's. */
 final class Targets {
-    private static final int MOST_STRAYS = 10_000;
 
     /** Of trades that are older than this, the latest is no likelier to be meant than the others. */
     private static final long RECENT_NS = Duration.ofDays(1).toNanos();
@@ -35,14 +36,15 @@ final class Targets {
     /** A bust may repeat its trade's time, cut to the second. */
     private static final long SAME_TIME_NS = Duration.ofSeconds(1).toNanos();
 
-    /** An amendment whose trade was in no account yet. */
-    private record Stray(UnbookedReport doubt, Meaning meaning) {}
+    private static final int MOST_HELD = 10_000;
+
+    private record Name(String account, String execId) {}
 
     private final Sightings sightings;
     private final Spreads spreads;
 
-    /** By the name of the trade, oldest first. */
-    private final SequencedMap<String, Stray> strays = new LinkedHashMap<>();
+    /** Corrections that can be read only in their trade's terms, by its name, oldest first. */
+    private final SequencedMap<Name, Map<ExecutionId, Meaning>> held = new LinkedHashMap<>();
 
     Targets(Sightings sightings, Spreads spreads) {
         this.sightings = sightings;
@@ -56,8 +58,10 @@ final class Targets {
         if (seen.isEmpty()) {
             ExecutionId awaited = own.withExecId(target.refs().getFirst());
             UnbookedReport doubt = doubt(target, own.execId(), "its trade is not in account " + own.account());
-            return Step.of(List.of(amend(awaited, own.execId(), amended.figures(), target.madeNs(0))))
-                    .and(forHolders(doubt, target.refs(), meaning));
+            Step step = amended.needsItsTrade()
+                    ? hold(target, meaning)
+                    : Step.of(List.of(amend(awaited, own.execId(), amended.figures(), target.madeNs(0))));
+            return step.and(forHolders(doubt, target.refs(), meaning));
         }
         ExecutionId trade = seen.getFirst().id();
         List<ExecutionId> found = seen.stream().map(Sighting::id).toList();
@@ -99,25 +103,34 @@ final class Targets {
                 .and(aliases);
     }
 
+    /** If this session does not bring the trade, the doubt stays. */
+    private Step hold(Notice.Target target, Meaning meaning) {
+        for (String ref : target.refs()) {
+            held.computeIfAbsent(new Name(target.id().account(), ref), _ -> new LinkedHashMap<>())
+                    .put(target.id(), meaning);
+        }
+        while (held.size() > MOST_HELD) {
+            held.pollFirstEntry();
+        }
+        String cause = "it names no contract, and its figures can't be read until its trade has come";
+        return new Step(List.of(), List.of(doubt(target, target.id().execId(), cause)), cause);
+    }
+
+    boolean holdsAny() {
+        return !held.isEmpty();
+    }
+
+    /** The corrections that were held for a trade of this name. They stay, since the batch that books them may fail. */
+    List<Meaning> heldFor(ExecutionId trade) {
+        return List.copyOf(held.getOrDefault(new Name(trade.account(), trade.execId()), Map.of())
+                .values());
+    }
+
     /** Empty if the trade has not come. */
     Optional<Execution> tradeOf(Notice.Target target) {
         return find(target, target.refs(), List.of(target.id().side())).stream()
                 .findFirst()
                 .flatMap(sightings::tradeOf);
-    }
-
-    /** The doubt of an earlier amendment that names this trade, and another account or none. */
-    List<Input> forLateTrade(ExecutionId id) {
-        Stray stray = strays.isEmpty() ? null : strays.get(id.execId());
-        Meaning.Amends amends = stray == null ? null : stray.meaning.amends();
-        if (stray == null || amends == null || id.account().equals(stray.doubt.account())) {
-            return List.of();
-        }
-        LocalDate madeOn = amends.madeOn();
-        boolean mayBeIt = stray.doubt.tradeDate() == null
-                ? madeOn == null || !id.tradeDate().isAfter(madeOn)
-                : id.tradeDate().equals(stray.doubt.tradeDate());
-        return mayBeIt ? List.of(stray.meaning.journaled(forHolder(stray.doubt, id))) : List.of();
     }
 
     /** The same doubt for each other account that has a trade of these names, or a leg of such a summary. */
@@ -126,20 +139,15 @@ final class Targets {
                 .flatMap(ref -> Stream.of(ref, ExecutionId.ofLeg(ref, 1)))
                 .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
                 .toList();
-        names.forEach(name -> strays.putLast(name, new Stray(doubt, meaning)));
-        while (strays.size() > MOST_STRAYS) {
-            strays.pollFirstEntry();
+        // Each trade is saved either before the search, or after its shard has heard of this.
+        if (!names.isEmpty() && meaning.journaled(doubt) instanceof UnbookedAmendment amendment) {
+            sightings.announce(new StrayAmendment(amendment, names));
         }
         return sightings.forAnyone(new Query.ReportedForAnyone(doubt.source(), doubt.tradeDate(), names)).stream()
                 .map(Sighting::id)
                 .filter(id -> !id.account().equals(doubt.account()))
-                .map(id -> forHolder(doubt, id))
+                .map(doubt::forHolderOf)
                 .toList();
-    }
-
-    private static UnbookedReport forHolder(UnbookedReport doubt, ExecutionId trade) {
-        return new UnbookedReport(
-                trade.source(), trade.tradeDate(), doubt.execId(), trade.account(), trade.side(), "", doubt.cause());
     }
 
     private static UnbookedReport doubt(Notice.Target target, String execId, String cause) {

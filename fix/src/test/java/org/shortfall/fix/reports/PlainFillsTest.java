@@ -29,7 +29,7 @@ class PlainFillsTest {
                     random.nextBoolean() ? "Aa" : "BB",
                     random.nextBoolean() ? Side.BUY : Side.SELL);
             Execution fill = new Execution(id, i % 3 == 0 ? "" : "book", "株" + i % 7, 1 + i, 2L * i, 3L * i);
-            fills.add(fill, order);
+            fills.add(fill, order, 0);
             all.add(new Kept(fill, order));
             if (i % 1000 == 0) {
                 List<Execution> expected = all.subList(Math.max(0, all.size() - PlainFills.MOST), all.size()).stream()

@@ -385,6 +385,7 @@ class ReportReaderTest {
         Notice bust = new Notice.Amended(
                 new Notice.Target(
                         new ExecutionId("venue", LocalDate.of(2026, 3, 3), "X", "A", Side.SELL),
+                        "",
                         List.of("W"),
                         true,
                         TIME_NS,
@@ -392,7 +393,8 @@ class ReportReaderTest {
                         false,
                         TIME_NS,
                         0),
-                null);
+                null,
+                false);
         Random random = new Random(1);
         for (int i = 0; i < 200; i++) {
             Collections.shuffle(parts, random);

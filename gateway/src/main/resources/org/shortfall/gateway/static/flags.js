@@ -37,10 +37,14 @@ export function asShown(answer, connected) {
 }
 
 /** A sentence, with a space before it, for each shard that a reply lacks, or has only as it last was. */
-export function gaps({ partial_shards: partial = [], tags = [] }) {
+export function gaps({ partial_shards: partial = [], tags = [], reasons = [] }) {
+  const why = (shard) =>
+    reasons.some(({ reason, message }) => reason === "shard_full" && message.endsWith(`(shard ${shard})`))
+      ? "has no room, and is refusing fills"
+      : "is out of touch with its leader, so its figures are as they last were";
   const describe = (shard) =>
     tags.some((tag) => tag.shard === shard)
-      ? `shard ${shard} is out of touch with its leader, so its figures are as they last were`
+      ? `shard ${shard} ${why(shard)}`
       : `every account of shard ${shard} is left out`;
   return partial.map((shard) => ` Partial: ${describe(shard)}.`).join("");
 }

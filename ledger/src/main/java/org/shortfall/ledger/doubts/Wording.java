@@ -30,6 +30,7 @@ public enum Wording {
     CHARGED_ON_NO_TRADE("its %s, %s, has no trade under that identity"),
     AMENDMENT("%s, a bust or correction (%s)"),
     BOTH_FORMS("its order is booked both from summaries and from the reports of its legs"),
+    UNDER_OTHER_SOURCE("source %s has the same ExecID, figures and time"),
     OF_CLOSED_SOURCE("%s, whose source is closed"),
     FOUND_SUSPENSE_FULL("%s, which found suspense full"),
     OF_DATE_NOT_KEPT("%s, whose trade date is too old or has no room"),

@@ -31,13 +31,35 @@ public final class ExecutionKeys {
 
     /** Returns the identity's row. The trade date is in days since 1970, and the ExecID in UTF-8. */
     public int add(long day, int source, int account, boolean isSell, byte[] execId, int offset, int length) {
-        out.clear().varint(source).varint(account).bool(isSell).varint(length).raw(execId, offset, length);
+        writeKey(source, account, isSell, execId, offset, length);
         if (!days.containsLong(day) && days.size() < ExecutionId.KEPT_TRADE_DATES) {
             days.addLong(day);
         }
         sourcesAndAccounts.addInt(source);
         sourcesAndAccounts.addInt(account);
         return keys.add(day, out.array(), out.size());
+    }
+
+    private void writeKey(int source, int account, boolean isSell, byte[] execId, int offset, int length) {
+        out.clear().varint(source).varint(account).bool(isSell).varint(length).raw(execId, offset, length);
+    }
+
+    /** Whether another source has a report under the rest of the row's identity. */
+    public boolean isUnderOtherSource(int row, boolean isSell, byte[] execId, int offset, int length) {
+        ReportLog log = kept.find(keys.logOf(row));
+        if (log == null) {
+            return false;
+        }
+        int account = sourcesAndAccounts.getInt(2 * row + 1);
+        for (int source : log.sourcesOf(account)) {
+            if (source != sourcesAndAccounts.getInt(2 * row)) {
+                writeKey(source, account, isSell, execId, offset, length);
+                if (log.records.get(out.toArray()) != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Probes for all rows at once, so that their cache misses overlap. */

@@ -133,6 +133,12 @@ public final class KeptReports implements Section {
         return sightings(ids);
     }
 
+    /** See {@link ReportLog#sourcesOf}. */
+    public int[] sourcesOf(long day, int account) {
+        ReportLog log = find(day);
+        return log == null ? new int[0] : log.sourcesOf(account);
+    }
+
     /** The accounts that have a kept report from this source. */
     public BitSet accountsOf(String source) {
         BitSet all = new BitSet();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -12,15 +13,37 @@ import org.shortfall.storage.identities.KeyedLog;
 
 /** The reports of one trade date or numbered source, and for a date the accounts that each source has reported on. */
 final class ReportLog {
+    /** Each execution is looked for under every one, so a sender that names a source for each row must not make them many. */
+    private static final int MOST_COMPARED_SOURCES = 64;
+
+    private static final int[] NONE = {};
+
     final KeyedLog records;
     private @Nullable BitSet[] accountsBySource = {};
+
+    /** The same by account, in ascending order. */
+    private final Int2ObjectHashMap<int[]> sourcesByAccount = new Int2ObjectHashMap<>();
 
     ReportLog(KeyedLog records) {
         this.records = records;
     }
 
     void noteAccount(int source, int account) {
-        ensure(source).set(account);
+        BitSet accounts = ensure(source);
+        if (!accounts.get(account)) {
+            accounts.set(account);
+            sourcesByAccount.put(
+                    account,
+                    IntStream.concat(IntStream.of(sourcesOf(account)), IntStream.of(source))
+                            .sorted()
+                            .limit(MOST_COMPARED_SOURCES)
+                            .toArray());
+        }
+    }
+
+    /** The oldest of the sources that have reported on the account. The array is not to be changed. */
+    int[] sourcesOf(int account) {
+        return sourcesByAccount.getOrDefault(account, NONE);
     }
 
     /** A text identity's key begins with its source and its account. */
@@ -61,7 +84,8 @@ final class ReportLog {
         long[] digests = LongStream.generate(in::i64).limit(in.varint()).toArray();
         ReportLog log = new ReportLog(store.restore(logKey, segmentPages, digests));
         while (in.remaining() > 0) {
-            log.ensure((int) in.varint()).or(BitSet.valueOf(in.bytes()));
+            int source = (int) in.varint();
+            BitSet.valueOf(in.bytes()).stream().forEach(account -> log.noteAccount(source, account));
         }
         return log;
     }

@@ -72,6 +72,7 @@ import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StrayAmendment;
 import org.shortfall.model.Subject;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
@@ -305,6 +306,7 @@ public final class RecordsApplier {
                 case StatedTerms stated -> unchecked.take(stated);
                 case UnknownTime time -> state.undated.take(time);
                 case SourceGap gap -> gaps.open(gap);
+                case StrayAmendment stray -> state.strays.take(stray);
                 case SessionReport report -> state.leases.take(report);
                 case SessionProgress report -> state.sessions.take(report);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal, Records.UNSTAMPED);

@@ -21,6 +21,7 @@ import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.LookAlikes;
 import org.shortfall.ledger.backoffice.flags.SessionLeases;
 import org.shortfall.ledger.backoffice.flags.Sessions;
+import org.shortfall.ledger.backoffice.flags.Strays;
 import org.shortfall.ledger.backoffice.openings.Loads;
 import org.shortfall.ledger.backoffice.openings.NewAccounts;
 import org.shortfall.ledger.backoffice.openings.OpeningCash;
@@ -125,6 +126,7 @@ public final class Sections {
     public final SplitAgreement splitAgreement;
     public final SessionLeases leases = new SessionLeases(this);
     public final Sessions sessions = new Sessions(this);
+    public final Strays strays = new Strays(this);
     public final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
     public final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
@@ -227,6 +229,7 @@ public final class Sections {
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.SESSIONS, sessions);
+        sections.put(Part.STRAY_AMENDMENTS, strays);
         sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
         sections.put(Part.RENAMED_QUOTES, renamedQuotes);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);

@@ -8,9 +8,10 @@ import org.shortfall.model.Tag;
  * @param tag covers all that the result shows. For a question about the past it is still the node's present
  * @param isOutOfTouch the node may lack inputs that the rest of its shard has saved
  * @param isRecovering the shard may lack inputs that a recovery lost
+ * @param isFull the shard is refusing fills, for lack of room
  */
-public record Envelope(Tag tag, boolean isOutOfTouch, boolean isRecovering) {
+public record Envelope(Tag tag, boolean isOutOfTouch, boolean isRecovering, boolean isFull) {
     public Envelope(Tag tag, boolean isOutOfTouch) {
-        this(tag, isOutOfTouch, false);
+        this(tag, isOutOfTouch, false, false);
     }
 }

@@ -108,13 +108,14 @@ public final class ResponseCodec {
                     .varint(tag.epoch())
                     .i64(tag.timeNs())
                     .bool(envelope.isOutOfTouch())
-                    .bool(envelope.isRecovering());
+                    .bool(envelope.isRecovering())
+                    .bool(envelope.isFull());
         }
     }
 
     private static @Nullable Envelope readEnvelope(int shard, ByteReader in) {
         return in.bool()
-                ? new Envelope(new Tag(shard, in.varint(), in.varint(), in.i64()), in.bool(), in.bool())
+                ? new Envelope(new Tag(shard, in.varint(), in.varint(), in.i64()), in.bool(), in.bool(), in.bool())
                 : null;
     }
 

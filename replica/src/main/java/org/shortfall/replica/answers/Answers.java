@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
@@ -30,17 +31,27 @@ public final class Answers {
 
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
+    private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
+
     private final Freshness freshness;
+    private final BooleanSupplier isFull;
     private final ReplicaState progress;
     private final Clock clock;
     private final LateTickDoubts lateTicks;
     private final AtomicReferenceArray<String> feedNames = new AtomicReferenceArray<>(Limits.MAX_FEEDS);
 
-    public Answers(Freshness freshness, LateTickDoubts lateTicks, ReplicaState progress, Clock clock) {
+    public Answers(
+            Freshness freshness, LateTickDoubts lateTicks, ReplicaState progress, BooleanSupplier isFull, Clock clock) {
+        this.isFull = isFull;
         this.lateTicks = lateTicks;
         this.freshness = freshness;
         this.progress = progress;
         this.clock = clock;
+    }
+
+    /** A refusal can't be journaled, and a sender holds its later fills behind one, so any account may lack some. */
+    public boolean isShardFull() {
+        return isFull.getAsBoolean();
     }
 
     public void onFeedUsed(int feed, String name) {
@@ -51,7 +62,7 @@ public final class Answers {
     public final class Aging implements Valuations.Ages {
         public final long agedAtNs = clock.monotonicNs();
         private final boolean markStale;
-        private final List<Reason> ofShard = progress.isRecovering() ? RECOVERED : List.of();
+        private final List<Reason> ofShard = progress.isRecovering() ? RECOVERED : isShardFull() ? FULL : List.of();
         private final int[] feedAgesMs = new int[Limits.MAX_FEEDS];
         private final Map<Long, List<Reason>> reasonsByLateFeeds = new HashMap<>();
 

@@ -456,7 +456,8 @@ public final class Queries {
                     new Envelope(
                             tag,
                             wasOutOfTouch || answers.isOutOfTouch(unordered),
-                            ledger.recoveries().isOpen()));
+                            ledger.recoveries().isOpen(),
+                            answers.isShardFull()));
             if (readAt == null) {
                 ledger.reached(send);
             } else {

@@ -40,6 +40,7 @@ public final class ExecutionRows implements FillJudge {
     private final RecordsApplier records;
     private final Gaps gaps;
     private final OtherNames otherNames;
+    private final OtherSources otherSources;
     private final ExecutionKeys keys;
     private final ByteWriter orderId = new ByteWriter();
 
@@ -53,6 +54,7 @@ public final class ExecutionRows implements FillJudge {
         this.records = records;
         gaps = new Gaps(state);
         otherNames = new OtherNames(state);
+        otherSources = new OtherSources(state);
         keys = state.reports.newBatch();
     }
 
@@ -145,6 +147,13 @@ public final class ExecutionRows implements FillJudge {
         boolean choosesAForm = execIds.length(row) >= LEGS.length
                 && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
         return (choosesAForm && otherNames.areKnown())
+                || (otherSources.areCompared()
+                        && keys.isUnderOtherSource(
+                                keyOfRow[row],
+                                rows.postings.executions().isSell(row),
+                                execIds.array(),
+                                start,
+                                execIds.length(row)))
                 || (state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs())
                 || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)
                         && !otherNames.onOtherDates(idOf(row), timeNs).isEmpty());
@@ -194,7 +203,8 @@ public final class ExecutionRows implements FillJudge {
     /** Whether an amendment or a doubt may be waiting for this ExecID. */
     private boolean isAwaited(byte[] execId, int from, int length) {
         return state.suspense.awaitedExecIds.mayInclude(execId, from, length)
-                || state.doubts.onAccounts.awaitedExecIds().mayInclude(execId, from, length);
+                || state.doubts.onAccounts.awaitedExecIds().mayInclude(execId, from, length)
+                || state.strays.awaitedExecIds.mayInclude(execId, from, length);
     }
 
     private void writeOrderId(byte[] prefix, int row) {

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.bookings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.state.Sections;
@@ -50,11 +51,15 @@ record OtherNames(Sections state) {
             if (areKnown()
                     && isOtherDate(day, id.tradeDate().toEpochDay(), timeNs)
                     && state.reports.get(id.onDay(day)) instanceof Kept.Root root
-                    && Math.abs(root.original().timeNs() - timeNs) < SAME_TIME_NS) {
+                    && isSameTime(root.original().timeNs(), timeNs)) {
                 found.add(root);
             }
         }
         return found;
+    }
+
+    static boolean isSameTime(long oneNs, long otherNs) {
+        return Math.abs(oneNs - otherNs) < SAME_TIME_NS;
     }
 
     /** The trades that an alias stands for: one, or each leg on its side if it is a summary's. */
@@ -80,10 +85,14 @@ record OtherNames(Sections state) {
 
     /**
      * Whether this identity, just saved, shows that an order is booked both from summaries and from its legs' own reports.
-     * Two sessions can each find that it has no form yet.
+     * Two sessions can each find that it has no form yet, or give a summary's charges to legs on different sides.
      */
     boolean showsBothForms(ExecutionId id) {
         String name = id.execId();
+        if (areKnown() && name.startsWith(OrderFill.SUMMARY)) {
+            return Stream.of(Side.values())
+                    .allMatch(side -> has(new ExecutionId(id.source(), id.tradeDate(), name, id.account(), side)));
+        }
         String prefix = name.startsWith(OrderFill.LEGS) ? OrderFill.LEGS : OrderFill.FIRST_FILL;
         if (!areKnown() || !name.startsWith(prefix) || name.length() - prefix.length() > OrderFill.MAX_ORDER_LENGTH) {
             return false;

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.Gaps;
+import org.shortfall.ledger.backoffice.flags.Strays;
 import org.shortfall.ledger.backoffice.flags.Unbooked;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
@@ -62,6 +63,8 @@ public final class Reports {
     private final StatedFigures stated;
     private final Doubts doubts;
     private final Unbooked unbooked;
+    private final Strays strays;
+    private final OtherSources otherSources;
 
     public Reports(Sections state, Bookings bookings) {
         names = state.names;
@@ -76,6 +79,8 @@ public final class Reports {
         versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
         versions.onActivation(RuleChange.FEES_WITH_THEIR_FILL, () -> kept.startCharging(state.postings.presentNs()));
         unbooked = new Unbooked(state);
+        strays = state.strays;
+        otherSources = new OtherSources(state);
         repeats = new Repeats(state);
         doubts = state.doubts;
         otherNames = new OtherNames(state);
@@ -117,7 +122,7 @@ public final class Reports {
         kept.put(id, Kept.Root.of(execution));
         bookings.charges.noteNew(execution);
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
-        amendments.applyThoseWaitingFor(id);
+        afterNamed(id);
         if (id.execId().startsWith(OrderFill.LEGS)) {
             doubtIfInBothForms(id);
         }
@@ -133,8 +138,15 @@ public final class Reports {
             return;
         }
         kept.put(id, new Kept.Link(0, 0, trade.original().id(), Rank.ORIGINAL));
-        amendments.applyThoseWaitingFor(id);
+        afterNamed(id);
         dropSurplusDate();
+    }
+
+    /** Follows the saving of a trade's first name, and of each other. */
+    private void afterNamed(ExecutionId id) {
+        amendments.applyThoseWaitingFor(id);
+        strays.afterSaved(id);
+        otherSources.doubtIfBookedTwice(id);
     }
 
     /** A trade may be stated again under any of its names, or as a correction has left it. */
@@ -211,7 +223,9 @@ public final class Reports {
         requireRoom(id, amendment);
         requireRoom(amendment.target(), amendment);
         Verdict verdict = amendments.take(progress.position(), amendment, content);
-        if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
+        if (verdict.outcome() == Outcome.SAVED && id instanceof ExecutionId text) {
+            strays.afterSaved(text);
+        } else if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
             identities.save(
                     source,
                     number.sequence(),
@@ -239,7 +253,7 @@ public final class Reports {
         }
         kept.requireRoom(alias.id());
         kept.put(alias.id(), link);
-        amendments.applyThoseWaitingFor(alias.id());
+        afterNamed(alias.id());
         doubtIfInBothForms(alias.id());
         return Verdict.SAVED;
     }
