@@ -16,6 +16,10 @@ import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 
+import org.shortfall.model.StatementAdjustment.OfPosition;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.CashMovement.Purpose;
+import java.util.ArrayList;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
@@ -70,7 +74,11 @@ class MayBeStatedTest {
     @CsvSource({
         "100, USD, 30, true",
         "85, USD, 30, true",
-        "99, USD, 30, false",
+        "99, USD, 30, true",
+        "103, USD, 30, true",
+        "50, USD, 30, false",
+        "200, USD, 30, false",
+        "-100, USD, 30, false",
         "100, EUR, 30, false",
         "100, USD, 10, false"
     })
@@ -83,6 +91,102 @@ class MayBeStatedTest {
 
             assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, DEPOSIT, false", "85, INTEREST, false", "3, DIVIDEND, true", "90000, DIVIDEND, true"})
+    void aStatedPurposeDecidesWhateverTheAmount(long amount, Purpose purpose, boolean flagged) {
+        List<Input> inputs = List.of(
+                DIVIDEND, new CashMovement("bank", 1, "A", BigDecimal.valueOf(amount), "USD", 30 * HOUR, purpose));
+        for (List<Input> order : List.of(inputs, inputs.reversed())) {
+            desk = newDesk(Version.CURRENT);
+            for (Input input : order) {
+                desk.send(input);
+                desk.restart();
+            }
+
+            assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
+        }
+    }
+
+    @Test
+    void onePaymentMayBeOfSeveralDividends() {
+        for (int day = 1; day <= 8; day++) {
+            desk.send(new Dividend("d", day, "X", ONE / 20, day * 24 * HOUR));
+        }
+        desk.send(cash(1, 15, "USD", 300 * HOUR));
+
+        assertThat(causes("A")).containsOnly(DIVIDEND_TWICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aBustedTradesDividendMayHaveBeenPaidWhicheverComesLast(int last) {
+        List<Input> inputs = new ArrayList<>(List.of(
+                new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR), new FillBust("s", 2, FILL)));
+        inputs.add(inputs.remove(last));
+        desk.send(FILL);
+        desk.send(inputs.get(0));
+        desk.send(inputs.get(1));
+        desk.restart();
+        causes("A").forEach(_ -> desk.send(new Dismissal("A", position(), "ann", "not yet")));
+        desk.send(inputs.get(2));
+
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sharesThatOnlyAStatementHasMayBeOwedADividendUntilItMustHaveBeenPaid(boolean isDividendFirst) {
+        Dividend dividend = new Dividend("d", 1, "Y", ONE, 20 * HOUR);
+        if (isDividendFirst) {
+            desk.send(dividend);
+        }
+        bookShares(30 * HOUR);
+        desk.send(dividend);
+        desk.restart();
+        reconcile(60 * HOUR, 0);
+        assertThat(causes("A")).containsExactly(Reason.Cause.DIVIDEND_ON_STATED_SHARES);
+
+        desk.clock(2300 * 3600);
+        reconcile(2200 * HOUR, 0);
+        assertThat(causes("A")).doesNotContain(Reason.Cause.DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    void sharesThatTheStatementBeforeLackedAreOwedNoEarlierDividend() {
+        desk.send(new Dividend("d", 1, "Y", ONE, 20 * HOUR));
+        reconcile(30 * HOUR, 0);
+        desk.restart();
+        bookShares(60 * HOUR);
+
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, true", "0, -2, false", "-3, 0, false", "1, 1, true", "0, -60, true"})
+    void aSmallBreakMayHideADividendUnlessItRecurs(long before, long after, boolean flagged) {
+        reconcile(10 * HOUR, before);
+        desk.send(DIVIDEND);
+        reconcile(
+                30 * HOUR,
+                -1,
+                new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
+        desk.restart();
+        reconcile(60 * HOUR, after);
+
+        assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
+    }
+
+    @Test
+    void aStatementWithNoBreaksVoidsTheComparisonOfAnEarlierOne() {
+        CutOff cutOff = new CutOff("A", 30 * HOUR, true);
+        desk.send(cutOff);
+        StatementAdjustment givenUp = tenShares(30 * HOUR);
+        desk.send(cutOff);
+
+        assertThat(desk.send(givenUp)).isEqualTo(CONFLICT);
+        assertThat(desk.quantity("A", "Y")).isZero();
     }
 
     @ParameterizedTest
@@ -395,6 +499,16 @@ class MayBeStatedTest {
         assertThat(desk.send(new StatementAdjustment(
                         "A", cutOffNs, position(), position(), 0, true, List.of(), lines, "ann", "why", List.of(paid))))
                 .isEqualTo(SAVED);
+    }
+
+    private void bookShares(long cutOffNs) {
+        desk.send(new CutOff("A", cutOffNs, true));
+        assertThat(desk.send(tenShares(cutOffNs))).isEqualTo(SAVED);
+    }
+
+    private StatementAdjustment tenShares(long cutOffNs) {
+        List<OfPosition> lines = List.of(new OfPosition("", "Y", Quantity.of(10), 0));
+        return new StatementAdjustment("A", cutOffNs, position(), position(), 0, true, lines, List.of(), "ann", "why");
     }
 
     private Inventory inventory(long cutOffNs) {

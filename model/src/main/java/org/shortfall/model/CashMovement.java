@@ -1,5 +1,6 @@
 package org.shortfall.model;
 
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 
 /**
@@ -7,6 +8,8 @@ import java.math.BigDecimal;
  *
  * @param timeNs see {@link Times}, or zero if it is not known, which flags an account that has a cut-off. It only
  *     places the movement before or after a cut-off, and is no part of the content that a repeat must match
+ * @param purpose null if it is not stated, and its size then decides whether it may be a dividend's payment. It is no part of
+ *     that content either
  */
 public record CashMovement(
         String source,
@@ -14,13 +17,30 @@ public record CashMovement(
         String account,
         BigDecimal amount,
         String currency,
-        @Added long timeNs) implements Input.ForAccount {
+        @Added long timeNs,
+        @Added @Nullable Purpose purpose) implements Input.ForAccount {
+    /** The order is stored. */
+    public enum Purpose {
+        DEPOSIT,
+        WITHDRAWAL,
+        TRANSFER,
+        INTEREST,
+        FEE,
+        /** All or part of it pays a dividend or a coupon. */
+        DIVIDEND
+    }
+
     public CashMovement {
         Limits.name("source", source);
         Limits.sequence(sequence);
         Limits.name("account", account);
         amount = Limits.amount("amount", amount);
         Limits.name("currency", currency);
+    }
+
+    /** A movement with no stated purpose. */
+    public CashMovement(String source, long sequence, String account, BigDecimal amount, String currency, long timeNs) {
+        this(source, sequence, account, amount, currency, timeNs, null);
     }
 
     /** A movement with no time, which counts from when it is saved. */

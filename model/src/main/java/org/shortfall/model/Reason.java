@@ -117,7 +117,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_TWICE(
                 Flag.INCOMPLETE,
                 true,
-                "a cash movement or a statement's break may have this dividend too: if so, take it out with an opposite cash movement; then dismiss this"),
+                "a cash movement or a statement's break may have this dividend too: if so, take it out with an opposite cash movement; then dismiss this. Cash with another stated purpose is not doubted"),
         UNCLEAR_ORDER(
                 Flag.INCOMPLETE,
                 true,
@@ -126,6 +126,14 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "this unpaid dividend was booked before an earlier split came: send any difference as cash, and dismiss this"),
+        DIVIDEND_ON_STATED_SHARES(
+                Flag.INCOMPLETE,
+                true,
+                "a statement changed this holding, and may lack that change's dividend: dismiss this if the change came after the ex time, or once a statement after the pay date is booked"),
+        DIVIDEND_IN_BREAK(
+                Flag.INCOMPLETE,
+                true,
+                "a statement's cash had a break, and may have other money in place of this dividend: dismiss this once a statement after the pay date is booked"),
         FORGOTTEN_IN_DOUBT(
                 Flag.INCOMPLETE,
                 true,
@@ -180,6 +188,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         public boolean isNoted() {
             return this == FORGOTTEN_IN_DOUBT
                     || this == DIVIDEND_TWICE
+                    || this == DIVIDEND_ON_STATED_SHARES
+                    || this == DIVIDEND_IN_BREAK
                     || this == UNCLEAR_ORDER
                     || this == DIVIDEND_ON_OLD_SHARES;
         }

@@ -162,57 +162,27 @@ public sealed interface AccountEffect extends Effect {
     }
 
     /**
-     * Doubts each unpaid dividend that this cash may be the payment of: by itself, or with all the others.
+     * Doubts each unpaid dividend that this cash may be the payment of.
      *
      * @param payers the instruments whose dividends it concerns, with their names
      */
-    record MayPayDividend(int currency, BigDecimal amount, long timeNs, Map<Integer, String> payers, long position)
-            implements AccountEffect {
-        private static final int LEAST_TAX = 5;
-        private static final int MOST_TAX = 35;
-
+    record MayPayDividend(Payment cash, Map<Integer, String> payers, long position) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
-            for (Accrual paid : paidBy(target, account, currency, amount, timeNs)) {
+            for (Accrual paid : cash.mayPay(target)) {
                 String name = payers.get(paid.instrument());
-                if (name == null) {
-                    continue;
+                if (name != null) {
+                    target.noted()
+                            .raise(
+                                    account,
+                                    new NotedDoubt(
+                                            Reason.Cause.DIVIDEND_TWICE,
+                                            paid.instrument(),
+                                            name,
+                                            paid.exTimeNs(),
+                                            position));
                 }
-                target.noted()
-                        .raise(
-                                account,
-                                new NotedDoubt(
-                                        Reason.Cause.DIVIDEND_TWICE,
-                                        paid.instrument(),
-                                        name,
-                                        paid.exTimeNs(),
-                                        position));
             }
-        }
-
-        /** Tax of a whole percentage may be withheld from a holder, but never from what a short seller owes. */
-        private static boolean mayPay(BigDecimal dividend, BigDecimal cash) {
-            return LotHistory.isToTheCent(dividend, cash)
-                    || (dividend.signum() > 0
-                            && cash.signum() > 0
-                            && IntStream.rangeClosed(LEAST_TAX, MOST_TAX)
-                                    .mapToObj(percent -> dividend.multiply(BigDecimal.valueOf(100 - percent, 2)))
-                                    .anyMatch(net -> LotHistory.isToTheCent(net, cash)));
-        }
-
-        static List<Accrual> paidBy(Book target, int account, int currency, BigDecimal amount, long timeNs) {
-            Map<Accrual, BigDecimal> unpaid = new TreeMap<>(target.history().accruals(account));
-            unpaid.keySet()
-                    .removeIf(each -> !each.mayBeUnpaidAt(timeNs)
-                            || target.market()
-                                            .listing(each.instrument())
-                                            .terms()
-                                            .currency()
-                                    != currency);
-            boolean paysAll =
-                    LotHistory.isToTheCent(unpaid.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add), amount);
-            unpaid.values().removeIf(each -> !paysAll && !mayPay(each, amount));
-            return amount.signum() == 0 ? List.of() : List.copyOf(unpaid.keySet());
         }
     }
 
@@ -232,15 +202,26 @@ public sealed interface AccountEffect extends Effect {
     record Reconciled(long cutOffNs, LongPredicate includes) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
+            target.noted().end(account, doubt -> includes.test(doubt.timeNs()) && !outlasts(doubt, target, account));
+        }
+
+        private boolean outlasts(NotedDoubt doubt, Book target, int account) {
+            return doubt.accrual().mayBeUnpaidAt(cutOffNs)
+                    && switch (doubt.cause()) {
+                        case UNCLEAR_ORDER -> false;
+                        // The account may lack these, and so may any statement until their pay dates.
+                        case DIVIDEND_ON_STATED_SHARES, DIVIDEND_IN_BREAK -> true;
+                        default -> target.history().accruals(account).containsKey(doubt.accrual());
+                    };
+        }
+    }
+
+    /** Ends the doubts about the cash break that was booked at this position. */
+    record BreakExplained(long position) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
             target.noted()
-                    .end(
-                            account,
-                            doubt -> includes.test(doubt.timeNs())
-                                    && !(doubt.cause() != Reason.Cause.UNCLEAR_ORDER
-                                            && doubt.accrual().mayBeUnpaidAt(cutOffNs)
-                                            && target.history()
-                                                    .accruals(account)
-                                                    .containsKey(doubt.accrual())));
+                    .end(account, doubt -> doubt.position() == position && doubt.cause() == Reason.Cause.DIVIDEND_IN_BREAK);
         }
     }
 

@@ -267,8 +267,6 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
-    record Payment(int account, int currency, BigDecimal amount, long timeNs) {}
-
     /** Doubts a dividend in each account where one of these cash movements, which came first, may be its payment. */
     record EarlierPayments(List<Payment> payments, NotedDoubt doubt) implements BookEffect {
         @Override
@@ -276,9 +274,7 @@ public sealed interface BookEffect extends Effect {
             for (Payment cash : payments) {
                 if (book.hasAccount(cash.account())
                         && book.history().accruals(cash.account()).containsKey(doubt.accrual())
-                        && AccountEffect.MayPayDividend.paidBy(
-                                        book, cash.account(), cash.currency(), cash.amount(), cash.timeNs())
-                                .contains(doubt.accrual())) {
+                        && cash.mayPay(book).contains(doubt.accrual())) {
                     book.noted().raise(cash.account(), doubt);
                 }
             }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.ledger.backoffice.statements.PossiblePayments;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -119,6 +120,7 @@ public final class Sections {
     public final Statements statements;
     public final StatementHistory history;
     public final StatedActions statedActions;
+    public final PossiblePayments payments;
     public final PriceDoubts prices;
     public final Repricing repricing;
     final PriceChain priceChain = new PriceChain();
@@ -171,6 +173,7 @@ public final class Sections {
         statements = new Statements(this, effects);
         history = new StatementHistory(this);
         statedActions = new StatedActions(this, effects);
+        payments = new PossiblePayments(this, effects);
         prices = new PriceDoubts(this, effects);
         repricing = new Repricing(this, effects);
         expired = new ExpiredInstruments(this, effects);

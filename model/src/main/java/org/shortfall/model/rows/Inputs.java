@@ -108,7 +108,8 @@ final class Inputs {
                 row.name("account"),
                 row.amount("amount"),
                 row.name("currency", Instrument.BASE_CURRENCY),
-                row.has("time") || row.earliestNs() != 0 ? timeNs : 0);
+                row.has("time") || row.earliestNs() != 0 ? timeNs : 0,
+                stated(row, "purpose", column -> row.choice(column, CashMovement.Purpose.values())));
     }
 
     static Tick tick(Fields row) {

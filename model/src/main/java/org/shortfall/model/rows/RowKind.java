@@ -31,7 +31,7 @@ public enum RowKind implements Layout {
             ReportRows::executionCorrection,
             "source trade_date exec_id account side ref_exec_id quantity price",
             "instrument time"),
-    CASH(Inputs::cash, "source sequence account amount", "currency side time"),
+    CASH(Inputs::cash, "source sequence account amount", "currency side time purpose"),
     SPLITS(ActionRows::split, "source sequence instrument new_shares old_shares", "effective"),
     ADJUSTMENTS(ActionRows::adjustment, "instrument", "new_symbol strike multiplier deliverable effective"),
     SYMBOL_CHANGES(ActionRows::symbolChange, "instrument new_symbol", "effective"),

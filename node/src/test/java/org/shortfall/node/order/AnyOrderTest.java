@@ -23,9 +23,6 @@ class AnyOrderTest {
     private static final long FIRST = Long.getLong("order.first", 0);
     private static final int SEEDS = Integer.getInteger("order.seeds", 300);
 
-    /** Fails for the known failures too, which prints them. */
-    private static final boolean STRICT = Boolean.getBoolean("order.strict");
-
     private static final int SHUFFLES = 3;
 
     private record Failure(String shape, String report) {}
@@ -47,7 +44,6 @@ class AnyOrderTest {
                 "%d seeds, %d failing runs. Accounts of shuffled weeks: %s%n", SEEDS, failures.size(), accounts);
 
         String unexpected = failures.stream()
-                .filter(failure -> STRICT || !KnownFailure.includes(failure.shape))
                 .collect(groupingBy(Failure::shape, TreeMap::new, toList()))
                 .values()
                 .stream()
@@ -60,17 +56,6 @@ class AnyOrderTest {
             assertThat(accounts.getOrDefault(Verdict.Kind.RIGHT, 0L))
                     .as("accounts that ended unflagged, and were compared")
                     .isGreaterThan((long) SEEDS * SHUFFLES * Firm.ACCOUNTS.size() / 2);
-        }
-    }
-
-    @Test
-    void eachKnownFailureStillFails() {
-        for (KnownFailure known : KnownFailure.ALL) {
-            assertThat(Verdict.of(known.example()))
-                    .as("if this is fixed, take it out of KnownFailure: %s", known.bug())
-                    .filteredOn(verdict -> verdict.kind().fails())
-                    .anyMatch(verdict ->
-                            new Shrinker(known.example(), verdict).shape().matches(known.shapes()));
         }
     }
 

@@ -173,9 +173,16 @@ final class Author {
             happen(then -> then.account(account).credit(cash.currency(), number(cash.amount())));
             if (cash.route() != Route.STATEMENT || !leaveToStatement(account)) {
                 Row row = numbered("cash", "bank").with("account", account, "amount", cash.amount());
-                report("cash", account, row.with("currency", cash.currency(), "time", time()));
+                report("cash", account, row.with("currency", cash.currency(), "time", time(), "purpose", purposeOf(cash)));
             }
         }
+    }
+
+    /** Nothing else tells it from a dividend's payment, so the manual asks for it. Other deliveries leave it out. */
+    private String purposeOf(Event.Cash cash) {
+        boolean isNeeded = week.equals(week.inManualOrder())
+                && all(Event.Dividend.class).anyMatch(dividend -> dividend.time() < now);
+        return !isNeeded ? null : cash.amount() > 0 ? "deposit" : "withdrawal";
     }
 
     /**

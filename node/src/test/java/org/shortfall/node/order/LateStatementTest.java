@@ -105,6 +105,58 @@ class LateStatementTest {
         assertEnds(Verdict.Kind.FLAGGED, week);
     }
 
+    @Test
+    void aPaymentMayBeOfWhatATradeWasBeforeItsCorrection() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(WEDNESDAY + When.HOUR + " payment to ASH"),
+                        opening("BBB"),
+                        purchase(TUESDAY, "AAA", 100),
+                        new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
+                        new Event.Payment(WEDNESDAY + When.HOUR, WEDNESDAY),
+                        new Event.Amendment(THURSDAY, TUESDAY, 50, 1, false)));
+    }
+
+    @Test
+    void aDepositOfJustADividendsAmountIsNoPayment() {
+        assertEnds(
+                Verdict.Kind.RIGHT,
+                late(
+                                List.of(),
+                                opening("BBB"),
+                                purchase(TUESDAY, "AAA", 100),
+                                new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
+                                new Event.Cash(THURSDAY, "ASH", Model.USD, 100, Event.Route.NUMBERED))
+                        .inManualOrder());
+    }
+
+    @Test
+    void itMayLackTheDividendOfSharesWhoseTradeNeverComes() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                                List.of(),
+                                opening("BBB"),
+                                new Event.Trade(TUESDAY, "ASH", "", "AAA", 100, 0, Event.Route.STATEMENT),
+                                statement(WEDNESDAY),
+                                new Event.Dividend(THURSDAY, "AAA", 10, 30),
+                                statement(FRIDAY))
+                        .withDelivery(Map.of(MONDAY_NIGHT + " account", List.of(WEDNESDAY + When.HOUR)), List.of()));
+    }
+
+    @Test
+    void aDividendMayBeOnSharesThatItBookedForALateSplit() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(TUESDAY + " split", WEDNESDAY + " dividend"),
+                        opening("AAA"),
+                        new Event.Split(TUESDAY, "AAA", 2, 1),
+                        new Event.Dividend(WEDNESDAY, "AAA", 10, 30),
+                        statement(THURSDAY)));
+    }
+
     private static void assertEnds(Verdict.Kind kind, Week week) {
         assertThat(Verdict.of(week)).singleElement().returns(kind, Verdict::kind);
     }

@@ -11,7 +11,7 @@ import org.shortfall.ledger.backoffice.splits.OptionSymbols;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
-import org.shortfall.ledger.backoffice.statements.StatedActions;
+import org.shortfall.ledger.backoffice.statements.PossiblePayments;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
@@ -50,7 +50,7 @@ public final class Bookings {
     private final SuspectFills suspectFills;
     private final Repeats repeats;
     private final OptionSymbols symbols;
-    private final StatedActions statedActions;
+    private final PossiblePayments payments;
     final Charges charges;
     public final Effects effects;
 
@@ -70,7 +70,7 @@ public final class Bookings {
         trades = new Trades(state, effects);
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
-        statedActions = state.statedActions;
+        payments = state.payments;
         charges = new Charges(state, this::book);
         this.effects = effects;
     }
@@ -320,9 +320,10 @@ public final class Bookings {
         Invariants.check(instruments.isCurrency(currency), "cash is booked only in a currency");
         effects.cash(account, currency, cash.amount());
         long timeNs = timeOf(cash);
-        postings.add(
-                posting.apply(new Paid(account, currency, cash.amount(), undated.postedNs(account, cash, timeNs))));
-        statedActions.moved(new Paid(account, currency, cash.amount(), timeNs));
+        CashMovement.Purpose purpose = payments.kept(cash.purpose());
+        postings.add(posting.apply(
+                new Paid(account, currency, cash.amount(), undated.postedNs(account, cash, timeNs), purpose)));
+        payments.moved(new Paid(account, currency, cash.amount(), timeNs, purpose));
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
         undated.moved(account, currency, cash.timeNs() != 0);

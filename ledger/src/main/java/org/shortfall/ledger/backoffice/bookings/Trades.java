@@ -168,6 +168,7 @@ public final class Trades {
                             adjustments.payouts(buyer),
                             dividends.paidOn(buyer),
                             dividends.accrualOf(buyer, 0, mergedNs)));
+            state.payments.accrued(account, buyer, mergedNs);
             closeIfExpired(account, book, adjustments.of(buyer));
             state.doubts.traded(account, buyer);
             return;
@@ -223,7 +224,7 @@ public final class Trades {
                     new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid, accrual));
             state.fractions.carriedThrough(account, instrument);
         }
-        state.statedActions.accrued(account, instrument, timeNs);
+        state.payments.accrued(account, instrument, timeNs);
         closeIfExpired(account, book, adjustment);
     }
 
@@ -232,8 +233,9 @@ public final class Trades {
         book(account, book, instrument, millionths, price, timeNs);
         state.delivered.traded(account, instrument, millionths, timeNs, true);
         state.prices.redefinedHoldings.amended(account, instrument, timeNs);
-        postings.add(
-                new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs()));
+        Amended amended = new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs());
+        postings.add(amended);
+        state.payments.amended(amended);
     }
 
     /** The time of the instrument's latest split or dividend so far, or zero. */

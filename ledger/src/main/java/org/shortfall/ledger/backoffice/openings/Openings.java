@@ -146,7 +146,7 @@ public final class Openings {
 
     private void opened(int account, int book, int instrument) {
         trades.opened(account, book, instrument, namesNs(account));
-        state.statedActions.accrued(account, instrument, cutOffNs(account));
+        state.payments.accrued(account, instrument, cutOffNs(account));
     }
 
     /** A price that is far from the mark shows that the row is in other units than its instrument. */

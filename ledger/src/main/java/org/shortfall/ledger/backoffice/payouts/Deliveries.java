@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.payouts;
 
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
+import org.shortfall.model.CashMovement;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -192,7 +193,7 @@ public final class Deliveries {
             int currency = state.instruments.get(option).terms().currency();
             effects.cash(account, currency, delivered.remainder().negate());
             var paid = new DatedPostings.Paid(
-                    account, currency, delivered.remainder().negate(), delivery.timeNs());
+                    account, currency, delivered.remainder().negate(), delivery.timeNs(), state.payments.kept(CashMovement.Purpose.TRANSFER));
             state.postings.add(isLate ? new DatedPostings.PaidLate(paid, state.postings.presentNs()) : paid);
         }
     }

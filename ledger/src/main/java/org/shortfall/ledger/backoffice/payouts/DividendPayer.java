@@ -311,7 +311,7 @@ public final class DividendPayer {
         for (Entry entry : later) {
             if (isInAnyOrder()) {
                 doubtPriceAndOptions(entry);
-                state.statedActions.doubtEarlierPayments(stock, entry.dividend().exTimeNs());
+                state.payments.paid(stock, entry.dividend().exTimeNs());
             }
             if (lowersAgain) {
                 marks.lower(entry);

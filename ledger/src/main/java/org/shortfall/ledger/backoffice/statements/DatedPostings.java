@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.model.CashMovement.Purpose;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ public final class DatedPostings implements Section {
     private static final int SETTLEMENT = 3;
     private static final int LATE_PAYMENT = 4;
     private static final int REDEFINITION = 5;
+    private static final int STATED_PAYMENT = 6;
 
     /** A change to an account. */
     public sealed interface Posting {
@@ -72,7 +74,7 @@ public final class DatedPostings implements Section {
         }
     }
 
-    public record Paid(int account, int currency, BigDecimal amount, long timeNs) implements Posting {
+    public record Paid(int account, int currency, BigDecimal amount, long timeNs, @Nullable Purpose purpose) implements Posting {
         @Override
         public boolean isAfter(long cutOffNs) {
             return timeNs > cutOffNs;
@@ -95,8 +97,8 @@ public final class DatedPostings implements Section {
     private final Sections state;
     private final Queue<Posting> latest = new ArrayDeque<>();
 
-    /** The cash in {@code latest}, by account and oldest first. It is not stored, as it follows from that. */
-    private final Map<Integer, Deque<Paid>> paidByAccount = new HashMap<>();
+    /** What {@code latest} has of each account, oldest first. It is not stored, as it follows from that. */
+    private final Map<Integer, Deque<Posting>> byAccount = new HashMap<>();
 
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
@@ -146,31 +148,27 @@ public final class DatedPostings implements Section {
             // the files.
             Posting oldest = latest.remove();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            cashOf(oldest)
-                    .forEach(paid -> paidByAccount.computeIfPresent(paid.account, (_, all) -> {
-                        all.removeFirst();
-                        return all.isEmpty() ? null : all;
-                    }));
+            byAccount.computeIfPresent(oldest.account(), (_, all) -> {
+                all.removeFirst();
+                return all.isEmpty() ? null : all;
+            });
         }
     }
 
     private void keep(Posting posting) {
         latest.add(posting);
-        cashOf(posting)
-                .forEach(paid -> paidByAccount
-                        .computeIfAbsent(paid.account, _ -> new ArrayDeque<>(1))
-                        .add(paid));
+        byAccount.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1)).add(posting);
     }
 
-    private static Stream<Paid> cashOf(Posting posting) {
+    static Stream<Paid> cashOf(Posting posting) {
         return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
                 ? Stream.of(paid)
                 : Stream.empty();
     }
 
-    /** The account's cash movements that are kept, newest first. */
-    Stream<Paid> paidBy(int account) {
-        Deque<Paid> all = paidByAccount.get(account);
+    /** The account's postings that are kept, newest first. */
+    Stream<Posting> of(int account) {
+        Deque<Posting> all = byAccount.get(account);
         return all == null ? Stream.empty() : all.reversed().stream();
     }
 
@@ -204,15 +202,14 @@ public final class DatedPostings implements Section {
                 posting -> posting instanceof Amended amended && instruments.get(amended.trade.instrument);
         latestNs = latest.stream().filter(concerned).mapToLong(Posting::timeNs).reduce(latestNs, Math::max);
         latest.removeIf(concerned);
+        byAccount.values().forEach(all -> all.removeIf(concerned));
+        byAccount.values().removeIf(Deque::isEmpty);
         return latestNs;
     }
 
-    /** Those of the latest cash movements that are dated at this time or later. */
-    List<Paid> paidSince(long timeNs) {
-        return latest.stream()
-                .flatMap(DatedPostings::cashOf)
-                .filter(paid -> paid.timeNs >= timeNs)
-                .toList();
+    /** Those that are kept, and are dated at this time or later. */
+    Stream<Posting> since(long timeNs) {
+        return latest.stream().filter(posting -> posting.timeNs() >= timeNs);
     }
 
     public Map<Integer, Long> settlementTimes() {
@@ -272,7 +269,7 @@ public final class DatedPostings implements Section {
                         .i64(trade.timeNs)
                         .i64(timeNs);
             case Paid paid ->
-                out.u8(PAYMENT)
+                (paid.purpose == null ? out.u8(PAYMENT) : out.u8(STATED_PAYMENT).u8(paid.purpose.ordinal()))
                         .varint(paid.account)
                         .signed(paid.currency)
                         .bytes(paid.amount
@@ -287,12 +284,13 @@ public final class DatedPostings implements Section {
 
     @Override
     public void restore(ByteReader in) {
-        switch (in.u8()) {
+        int tag = in.u8();
+        switch (tag) {
             case FORGOTTEN -> forgottenUntilNs = in.i64();
             case SETTLEMENT -> settledNs.put((int) in.varint(), in.i64());
             case REDEFINITION -> redefinedNs.put((int) in.varint(), in.i64());
             case TRADE ->
-                latest.add(new Amended(
+                keep(new Amended(
                         new Traded(
                                 (int) in.varint(),
                                 (int) in.varint(),
@@ -303,18 +301,19 @@ public final class DatedPostings implements Section {
                         in.i64()));
             case LATE_PAYMENT -> {
                 long timeNs = in.i64();
-                var _ = in.u8();
-                keep(new PaidLate(readPaid(in), timeNs));
+                keep(new PaidLate(readPaid(in.u8(), in), timeNs));
             }
-            default -> keep(readPaid(in));
+            default -> keep(readPaid(tag, in));
         }
     }
 
-    private static Paid readPaid(ByteReader in) {
+    private static Paid readPaid(int tag, ByteReader in) {
+        Purpose purpose = tag == STATED_PAYMENT ? Purpose.values()[in.u8()] : null;
         return new Paid(
                 (int) in.varint(),
                 (int) in.signed(),
                 new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
-                in.i64());
+                in.i64(),
+                purpose);
     }
 }

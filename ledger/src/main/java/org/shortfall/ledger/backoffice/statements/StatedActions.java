@@ -1,5 +1,10 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.model.StatementAdjustment.OfCash;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.ledger.names.InstrumentNames;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.BitSet;
@@ -29,15 +34,12 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
 
 /**
- * Splits and dividends that may also be in an opening, a statement or a cash movement. This chooses the accounts whose past leaves
+ * Splits and dividends that may also be in an opening or a statement. This chooses the accounts whose past leaves
  * that open. Their workers, which know what they held, note the doubts.
  */
 public record StatedActions(Sections state, Effects effects) {
     /** A split with no time may have taken effect this long before it was sent. */
     private static final long UNDATED_SPLIT_NS = Duration.ofDays(7).toNanos();
-
-    /** Each late trade is compared with only so many of its account's latest cash movements. */
-    private static final int MOST_PAYMENTS_TRIED = 64;
 
     /** From the close at 16:00 to the end of the day. */
     private static final long EVENING_NS = Duration.ofHours(8).toNanos();
@@ -48,38 +50,6 @@ public record StatedActions(Sections state, Effects effects) {
     /** A date alone gives the last nanosecond of its day, but its file may have been cut at the close. */
     private static boolean isInTheEvening(long timeNs, long cutOffNs) {
         return (cutOffNs + 1) % ZONE_STEP_NS == 0 && timeNs <= cutOffNs && timeNs > cutOffNs + 1 - EVENING_NS;
-    }
-
-    /** Follows each cash movement. One of just a dividend's amount may be its payment, or may not. */
-    public void moved(Paid cash) {
-        if (state.dividends.anyPaidAfter(cash.timeNs() - Accrual.LONGEST_NS)) {
-            effects.toAccount(
-                    cash.account(),
-                    state.history.isKept()
-                            ? new AccountEffect.MayPayDividend(
-                                    cash.currency(),
-                                    cash.amount(),
-                                    cash.timeNs(),
-                                    state.dividends.payers(),
-                                    state.progress.position())
-                            : new AccountEffect.AccrualPaid(cash.amount(), cash.timeNs()));
-        }
-    }
-
-    /** Follows a trade or an opening of this time, which may be owed a dividend whose payment has come already. */
-    public void accrued(int account, int instrument, long timeNs) {
-        if (state.history.isKept() && state.dividends.anyPaidAfter(instrument, timeNs)) {
-            Map<Integer, String> payer =
-                    Map.of(instrument, state.names.instruments().name(instrument));
-            state.postings
-                    .paidBy(account)
-                    .limit(MOST_PAYMENTS_TRIED)
-                    .filter(cash -> cash.timeNs() > timeNs)
-                    .forEach(cash -> effects.toAccount(
-                            account,
-                            new AccountEffect.MayPayDividend(
-                                    cash.currency(), cash.amount(), cash.timeNs(), payer, state.progress.position())));
-        }
     }
 
     /** Follows each dividend that is paid. Its payment may have come first. */
@@ -95,19 +65,13 @@ public record StatedActions(Sections state, Effects effects) {
                 only,
                 exTimeNs,
                 account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
-        doubtEarlierPayments(instrument, exTimeNs);
-    }
-
-    /** Also follows a dividend that a late split has paid again, as it is then another amount. */
-    public void doubtEarlierPayments(int instrument, long exTimeNs) {
-        List<BookEffect.Payment> since = state.postings.paidSince(exTimeNs).stream()
-                .filter(cash -> state.ownership.owns(cash.account()))
-                .map(cash -> new BookEffect.Payment(cash.account(), cash.currency(), cash.amount(), cash.timeNs()))
-                .toList();
-        if (!since.isEmpty()) {
-            effects.toHolders(
-                    new BookEffect.EarlierPayments(since, doubt(Reason.Cause.DIVIDEND_TWICE, instrument, exTimeNs)));
-        }
+        state.payments.paid(instrument, exTimeNs);
+        // A statement books shares at no price, and dates them at its cut-off.
+        (state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
+                .stream()
+                        .filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
+                        .filter(fill -> state.history.of(fill.account()).openedNs() < exTimeNs)
+                        .forEach(fill -> note(fill.account(), Reason.Cause.DIVIDEND_ON_STATED_SHARES, new Accrual(exTimeNs, instrument)));
     }
 
     /** For a dividend that comes after some statements that cover it, or null if no account has had one. */
@@ -207,17 +171,61 @@ public record StatedActions(Sections state, Effects effects) {
         }
     }
 
-    /** Follows the dismissal of a trade that a statement has. Its shares earned later dividends, which that statement may still lack. */
+    /** Follows the dismissal of a trade that a statement has. */
     void dismissed(int account, int instrument, long timeNs) {
-        for (Dividend later : state.history.isKept() ? state.dividends.paid(instrument) : List.<Dividend>of()) {
-            long exTimeNs = later.exTimeNs();
-            if (exTimeNs > timeNs
-                    && exTimeNs > state.history.of(account).openedNs()
-                    && state.cutOffs.coversCash(account, exTimeNs)) {
-                effects.toAccount(
-                        account, new AccountEffect.Noted(doubt(Reason.Cause.UNCLEAR_ORDER, instrument, exTimeNs)));
+        doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs());
+    }
+
+    /** Follows a statement's change to a holding, which may be from any time since the account was last checked. */
+    void changed(int account, int instrument, long cutOffNs) {
+        doubtDividends(account, instrument, state.history.of(account).checkedNs(), cutOffNs);
+    }
+
+    /** Nobody is paid for shares that come as a break, and the statement's cash may lack their dividends until the pay date. */
+    private void doubtDividends(int account, int instrument, long afterNs, long cutOffNs) {
+        if (!state.history.isKept() || !state.dividends.anyPaidAfter(afterNs)) {
+            return;
+        }
+        InstrumentNames names = state.names.instruments();
+        int survivor = names.survivor(instrument);
+        long fromNs = Math.max(afterNs, state.history.of(account).openedNs());
+        Stream<Integer> payers = names.formerOwners.hasBoughtSince(survivor, fromNs)
+                ? state.dividends.payers().keySet().stream()
+                        .filter(id -> names.survivor(id) == survivor)
+                        .sorted()
+                : Stream.of(instrument);
+        payers.forEach(payer -> state.dividends.paid(payer).stream()
+                .map(dividend -> new Accrual(dividend.exTimeNs(), payer))
+                .filter(accrual -> accrual.exTimeNs() > fromNs && accrual.mayBeUnpaidAt(cutOffNs))
+                .forEach(accrual -> note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, accrual)));
+    }
+
+    /**
+     * Goes before a statement's cash breaks are recorded. Dividends that it is taken to include may be unpaid, and hidden by other
+     * money of nearly their size. A break like that of the statement before or after is the account's running interest or fee.
+     */
+    void cashBroke(int account, StatementAdjustment adjustment) {
+        List<Accrual> paid = Objects.requireNonNullElse(adjustment.paidDividends(), List.of());
+        Shown shown = state.history.of(account);
+        for (OfCash line : state.history.isKept() ? adjustment.cash() : List.<OfCash>of()) {
+            int currency = state.instruments.currencyId(line.currency());
+            List<CashBreak> alike = shown.cashBreaks().stream()
+                    .filter(earlier -> earlier.cutOffNs() == shown.checkedNs() && earlier.isLike(currency, line.change()))
+                    .toList();
+            alike.forEach(earlier -> effects.toAccount(account, new AccountEffect.BreakExplained(earlier.position())));
+            List<Accrual> included = paid.stream()
+                    .filter(accrual -> state.instruments.isListed(accrual.instrument())
+                            && state.instruments.get(accrual.instrument()).terms().currency() == currency)
+                    .toList();
+            // A custodian rounds each dividend to the cent.
+            if (alike.isEmpty() && line.change().abs().compareTo(BigDecimal.valueOf(included.size() + 1, 2)) > 0) {
+                included.forEach(accrual -> note(account, Reason.Cause.DIVIDEND_IN_BREAK, accrual));
             }
         }
+    }
+
+    private void note(int account, Reason.Cause cause, Accrual accrual) {
+        effects.toAccount(account, new AccountEffect.Noted(doubt(cause, accrual.instrument(), accrual.exTimeNs())));
     }
 
     /** Follows a split that came with no time. An opening of the last days may have the new shares already. */

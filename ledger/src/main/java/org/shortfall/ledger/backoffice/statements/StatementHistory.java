@@ -25,10 +25,23 @@ public final class StatementHistory {
     /** Once there are more, the oldest that is kept stands for all up to its time, and is not known. */
     private static final int MOST_CASH_BREAKS = 8;
 
+    /** The statement after a long weekend has the interest of up to so many days. */
+    private static final BigDecimal MOST_DAYS = BigDecimal.valueOf(5);
+
     /** The amount is zero if it is not known. */
-    public record CashBreak(long cutOffNs, int currency, BigDecimal amount) {
+    public record CashBreak(long cutOffNs, int currency, BigDecimal amount, long position) {
+        static CashBreak unknown(long cutOffNs) {
+            return new CashBreak(cutOffNs, Terms.USD, BigDecimal.ZERO, 0);
+        }
+
         boolean isKnown() {
             return amount.signum() != 0;
+        }
+
+        boolean isLike(int otherCurrency, BigDecimal other) {
+            return currency == otherCurrency
+                    && amount.signum() == other.signum()
+                    && amount.abs().max(other.abs()).compareTo(amount.abs().min(other.abs()).multiply(MOST_DAYS)) <= 0;
         }
     }
 
@@ -40,6 +53,7 @@ public final class StatementHistory {
      * @param brokenNs the cut-off of the latest statement that had what the shard lacked
      * @param amendedNs when a trade from before a cut-off was last busted or corrected, until a statement is later
      * @param foreignNs when a foreign balance was last opened by cash with no time
+     * @param checkedNs the cut-off before the latest one, up to which its holdings are known
      */
     public record Shown(
             long openedNs,
@@ -47,15 +61,17 @@ public final class StatementHistory {
             long brokenNs,
             List<CashBreak> cashBreaks,
             long amendedNs,
-            long foreignNs) {
-        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0);
+            long foreignNs,
+            long checkedNs) {
+        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0);
 
         private void write(ByteWriter out) {
             out.varint(openedNs).bool(isReconciled).varint(brokenNs).varint(cashBreaks.size());
             cashBreaks.forEach(each -> out.varint(each.cutOffNs)
                     .signed(each.currency)
-                    .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray()));
-            out.varint(amendedNs).varint(foreignNs);
+                    .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray())
+.varint(each.position));
+            out.varint(amendedNs).varint(foreignNs).varint(checkedNs);
         }
 
         private static Shown read(ByteReader in) {
@@ -66,9 +82,10 @@ public final class StatementHistory {
                     Stream.generate(() -> new CashBreak(
                                     in.varint(),
                                     (int) in.signed(),
-                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES)))
+                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES), in.varint()))
                             .limit(in.varint())
                             .toList(),
+                    in.varint(),
                     in.varint(),
                     in.varint());
         }
@@ -88,10 +105,10 @@ public final class StatementHistory {
         for (int account = 0; account < state.names.accounts().size(); account++) {
             Closed closed = state.cutOffs.of(account);
             if (state.bookedBreaks.lines.get(account) != null) {
-                List<CashBreak> unknown = List.of(new CashBreak(closed.cashNs(), Terms.USD, BigDecimal.ZERO));
-                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0));
+                List<CashBreak> unknown = List.of(CashBreak.unknown(closed.cashNs()));
+                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0));
             } else if (closed.tradesNs() != 0) {
-                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0));
+                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0));
             }
         }
     }
@@ -119,7 +136,11 @@ public final class StatementHistory {
         } else if (cutOff.withCash() && state.cutOffs.of(account).cashNs() == 0) {
             openedNs = Math.min(cutOff.timeNs(), state.undated.loadedNs(account));
         }
-        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs));
+        Closed closed = state.cutOffs.of(account);
+        long checkedNs = cutOff.timeNs() <= closed.tradesNs() || closed.halfAdjusted()
+                ? old.checkedNs
+                : closed.tradesNs() != 0 ? closed.tradesNs() : hasBegun ? state.undated.loadedNs(account) : cutOff.timeNs();
+        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs, checkedNs));
     }
 
     void booked(int account, StatementAdjustment adjustment) {
@@ -129,10 +150,10 @@ public final class StatementHistory {
         adjustment.cash().stream()
                 .filter(line -> line.change().signum() != 0)
                 .forEach(line -> cash.add(
-                        new CashBreak(cutOffNs, state.instruments.currencyId(line.currency()), line.change())));
+                        new CashBreak(cutOffNs, state.instruments.currencyId(line.currency()), line.change(), state.progress.position())));
         while (cash.size() > MOST_CASH_BREAKS) {
             cash.removeFirst();
-            cash.set(0, new CashBreak(cash.getFirst().cutOffNs, Terms.USD, BigDecimal.ZERO));
+            cash.set(0, CashBreak.unknown(cash.getFirst().cutOffNs));
         }
         put(
                 account,
@@ -143,23 +164,23 @@ public final class StatementHistory {
                         adjustment.hasBreaks() || !adjustment.last() ? cutOffNs : old.brokenNs,
                         List.copyOf(cash),
                         old.amendedNs,
-                        old.foreignNs));
+                        old.foreignNs, old.checkedNs));
     }
 
     /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
     void hadUnbookedTrade(int account) {
         Shown old = of(account);
         long cutOffNs = state.cutOffs.of(account).tradesNs();
-        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs, old.checkedNs));
     }
 
     void setAmended(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs, old.checkedNs));
     }
 
     public void openedForeignBalance(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs, old.checkedNs));
     }
 }

@@ -82,6 +82,10 @@ public final class Statements {
         state.undated.stated(account, cutOff);
         long cashNs = cutOff.withCash() ? Math.max(timeNs, old.cashNs()) : old.cashNs();
         if (timeNs <= old.tradesNs() && cashNs == old.cashNs()) {
+            // Another statement of this cut-off follows. It may send no adjustment, and must still void an earlier one's.
+            if (timeNs == old.tradesNs() && !cutOff.opening() && state.history.isKept()) {
+                state.cutOffs.pastChanged(account, state.progress.position());
+            }
             return Verdict.DUPLICATE;
         }
         state.bookedBreaks.closed(account, timeNs);
@@ -161,6 +165,7 @@ public final class Statements {
         }
         adjustment.positions().forEach(line -> book(account, line, adjustment.cutOffNs()));
         state.bookedBreaks.booked(account, adjustment);
+        state.statedActions.cashBroke(account, adjustment);
         state.history.booked(account, adjustment);
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
         List<Accrual> paid = adjustment.paidDividends();
@@ -197,6 +202,7 @@ public final class Statements {
         if (line.change().signum() != 0) {
             trades.trade(account, book, instrument, line.change().millionths(), isFuture ? line.price() : 0, cutOffNs);
             state.statedActions.stated(account, instrument, cutOffNs, false);
+            state.statedActions.changed(account, instrument, cutOffNs);
         }
         if (isFuture) {
             new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);
