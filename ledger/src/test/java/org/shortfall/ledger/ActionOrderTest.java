@@ -22,6 +22,10 @@ import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.SUSPECT_FILL;
 import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.OptionAdjustment;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -428,15 +432,130 @@ class ActionOrderTest {
         assertThat(doubts(desk, "C")).contains(ESTIMATED_FRACTION);
     }
 
-    @Test
-    void aRefusedDividendThatDiffersInBothDayAndAmountMayBeAnother() {
+    @ParameterizedTest
+    @ValueSource(strings = {"1.04", "1.048"})
+    void aRefusedDividendOfAnotherDayMayBeAnother(String amount) {
         desk.send(dividend(1, "X", "1.04", 40));
         desk.clock(3 * DAY_S);
 
-        assertThat(desk.send(dividend(2, "X", "1.04", 2 * DAY_S))).isEqualTo(REFUSED);
+        assertThat(desk.send(dividend(2, "X", amount, 3_600))).isEqualTo(REFUSED);
         assertThat(doubts(desk, "A")).isEmpty();
-        assertThat(desk.send(dividend(3, "X", "1.048", 2 * DAY_S))).isEqualTo(REFUSED);
+        assertThat(desk.send(dividend(3, "X", amount, 2 * DAY_S))).isEqualTo(REFUSED);
         assertThat(doubts(desk, "A")).containsExactly(DISPUTED_ACTION);
+    }
+
+    @Test
+    void soMayARefusedSplitOfAnotherDay() {
+        desk.send(split(1, 2, 1, 50, 100));
+        desk.clock(9 * DAY_S);
+
+        assertThat(desk.send(split(2, 2, 1, 8 * DAY_S, 9 * DAY_S))).isEqualTo(REFUSED);
+        assertThat(doubts(desk, "A")).containsExactly(DISPUTED_ACTION);
+    }
+
+    @Test
+    void aSplitThatIsStillToComeIsWithdrawnWithItsAdjustments() {
+        desk.send(call("CALL", "90", "10"));
+        Split split = split(1, 2, 3, 200, 100);
+        Split withdrawal = split(2, 3, 2, 200, 100);
+        desk.rig.apply(split, new OptionAdjustment("CALL", null, price("135"), null, null, 200 * SECOND, 100 * SECOND));
+        desk.fill("C", "X", 10, "100", 210);
+
+        assertThat(desk.send(withdrawal)).isEqualTo(SAVED);
+        assertThat(desk.quantity("C", "X")).isEqualTo(10);
+        restart(desk);
+        assertThat(desk.rig.apply(split, withdrawal).outcomes()).containsOnly(Outcome.DUPLICATE);
+        desk.clock(300);
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(1000);
+        assertThat(desk.listing("CALL").terms().strike()).isEqualTo(price("90"));
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(desk.send(split(3, 2, 3, 400, 300))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void oneThatHasTakenEffectIsNot() {
+        desk.send(split(1, 2, 3, 50, 100));
+
+        assertThat(desk.send(split(2, 3, 2, 50, 100))).isEqualTo(REFUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 0, true", "50, 100, true", "100, 0, true", "100, 100, false"})
+    void aSeriesThatCameWithItsStockMayBeInTheNewSharesAlready(String opening, String lastOld, boolean flagged) {
+        desk.rig.apply(
+                Rows.terms("Z kind=stock price=" + opening),
+                Rows.terms("ZC kind=call price=5 underlying=Z strike=50"),
+                new OpeningPosition("C", "", "ZC", 1));
+        if (!lastOld.equals("0")) {
+            desk.tick("Z", lastOld, 40);
+        }
+
+        desk.send(new Split("actions", 1, "Z", 2, 1, 50 * SECOND, 100 * SECOND));
+
+        assertThat(doubts(desk, "C").contains(LATE_SPLIT)).isEqualTo(flagged);
+    }
+
+    @Test
+    void aFlagNamesARenamedOptionByItsPresentSymbol() {
+        String old = ContractDesk.osi("X", "100");
+        desk.send(call(old, "100", "20"));
+        desk.send(new OpeningPosition("C", "", old, 1));
+
+        desk.send(split(1, 2, 1, 50, 100));
+        restart(desk);
+
+        assertThat(desk.rig.margin("C").reasons())
+                .filteredOn(reason -> reason.cause() == LATE_SPLIT)
+                .map(Reason::instrument)
+                .containsExactly(ContractDesk.osi("X", "50"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "81, false"})
+    void aPriceThatIgnoresASplitWithNoTimeFlagsOpeningsWithNoCutOff(String price, boolean flagged) {
+        desk.send(new OpeningPosition("C", "", "X", 1250));
+        desk.send(Split.now("actions", 1, "X", 5, 4, 100 * SECOND));
+        restart(desk);
+
+        desk.tick("X", price, 101);
+
+        assertThat(doubts(desk, "C").contains(Reason.Cause.UNDATED_OPENING)).isEqualTo(flagged);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until the next price, a split with no time converts an opening with no cut-off that has it already",
+            withExceptions = AssertionError.class)
+    void soDoesTheSplitItself() {
+        desk.send(new OpeningPosition("C", "", "X", 1250));
+        desk.send(Split.now("actions", 1, "X", 5, 4, 100 * SECOND));
+
+        assertThat(desk.quantity("C", "X") == 1250 || !doubts(desk, "C").isEmpty()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a small special dividend whose row has no type flags no option",
+            withExceptions = AssertionError.class)
+    void aSpecialDividendThatDoesNotSaySoCallsForTerms() {
+        desk.rig.apply(call("CALL", "90", "10"), new OpeningPosition("C", "", "CALL", 1));
+        desk.send(dividend(1, "X", "2", 40));
+
+        assertThat(doubts(desk, "C")).contains(Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void aLateOpeningSharesTheDoubtOfItsStocksMerger() {
+        desk.send(CutOff.ofOpening("D", 10 * SECOND));
+        desk.send(new OpeningPosition("D", "", "X", 100));
+        desk.tick("Y", "125", 2);
+        desk.rig.apply(split(1, 4, 5, 50, 100), split(2, 2, 1, 20, 100), new SymbolChange("X", "Y"));
+
+        desk.send(account("D", 0));
+
+        assertThat(doubts(desk, "D")).contains(Reason.Cause.UNSURE_MERGER);
     }
 
     @Test
@@ -460,7 +579,16 @@ class ActionOrderTest {
                 .isEqualTo(SAVED);
 
         assertThat(desk.quantity("A", "NEW")).isEqualTo(2000);
-        assertThat(doubts(desk, "A").contains(LATE_SPLIT)).isEqualTo(!price.equals("100"));
+        assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
+    }
+
+    @Test
+    void aLateDividendAfterAMergerAtEqualMarksMayBeTheOtherStocks() {
+        desk.send(new SymbolChange("X", "Y"));
+
+        desk.send(dividend(1, "X", "1", 40));
+
+        assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
     }
 
     @Test

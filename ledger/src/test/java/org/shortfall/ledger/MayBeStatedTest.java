@@ -16,6 +16,7 @@ import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.CashMovement.Purpose;
@@ -176,6 +177,40 @@ class MayBeStatedTest {
         reconcile(60 * HOUR, after);
 
         assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true, true", "-100, false, true", "5000, false, false"})
+    void cashThatAStatementHadWithNoBreakMayHavePassedForADividend(long amount, boolean seemsPaid, boolean flagged) {
+        desk.send(DIVIDEND);
+        Accrual[] paid = {new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X"))};
+        reconcile(30 * HOUR, 0, seemsPaid ? paid : new Accrual[0]);
+        desk.restart();
+        desk.send(cash(1, amount, "USD", 25 * HOUR));
+        desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
+
+        assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dividend is lost until its pay date if a deposit that only a statement has is just its amount",
+            withExceptions = AssertionError.class)
+    void soMayCashThatNeverComes() {
+        desk.send(DIVIDEND);
+        reconcile(30 * HOUR, 0, new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
+
+        assertThat(desk.cash("A").intValue() == 1200 || !causes("A").isEmpty()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dividend counts twice if cash with no purpose nets its payment with something larger",
+            withExceptions = AssertionError.class)
+    void aPaymentMayBeASmallPartOfCashWithNoPurpose() {
+        desk.rig.apply(DIVIDEND, cash(1, 5_100, "USD", 30 * HOUR));
+
+        assertThat(desk.cash("A").intValue() == 6_100 || !causes("A").isEmpty()).isTrue();
     }
 
     @Test

@@ -13,6 +13,9 @@ import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Epoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +112,64 @@ class OptionSettlementTest {
         desk.tick("X", "111", CLOSE + 1);
         assertThat(doubts(desk, "A")).isEmpty();
         assertThat(desk.cash("A")).isEqualByComparingTo("-10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-60, true", "120, false"})
+    void aFeedsTickJudgesALapseAgainOnlyIfItWasLate(long afterS, boolean flagged) {
+        Desk desk = new Desk(
+                terms("X kind=stock price=99"),
+                terms("C kind=call price=2 underlying=X strike=100 expiry=1970-01-11"),
+                account("A", 0),
+                new OpeningPosition("A", "", "C", -10));
+        desk.tick("X", "99", NOON);
+        desk.clock(CLOSE + 60);
+        desk.send(new Expiry("C", 0));
+        restart(desk);
+
+        int stock = desk.rig.ledger.names().instruments().id("X");
+        Marks ticks = new Marks.Builder(1).add(stock, price("110"), (CLOSE + afterS) * SECOND).build();
+        desk.rig.apply(Epoch.of((CLOSE + 180) * SECOND, ticks));
+
+        assertThat(doubts(desk, "A").contains(AWAITED_DELIVERY)).isEqualTo(flagged);
+    }
+
+    @Test
+    void aLateSplitLeavesItsCloseAsItWas() {
+        Desk desk = desk("stock", "110", "");
+        desk.tick("X", "49", CLOSE + DAY);
+        desk.send(split(1, 2, 1, NOON + DAY, CLOSE + DAY));
+
+        desk.send(new Expiry("C", 0));
+
+        assertThat(doubts(desk, "A")).contains(AWAITED_DELIVERY);
+    }
+
+    @Test
+    void theNextDaysPriceDoesNotOpenWhatWasSettledAtItsValue() {
+        Desk desk = new Desk(
+                terms("X kind=stock price=101"),
+                terms("C kind=call price=2 underlying=X strike=100 expiry=1970-01-11"),
+                account("A", 0),
+                new OpeningPosition("A", "", "C", -10));
+        desk.clock(CLOSE + DAY);
+        desk.send(new Expiry("C", price("1")));
+
+        desk.tick("X", "103", CLOSE + DAY);
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an option can be settled at a price that is wrong by up to 2% of its underlying",
+            withExceptions = AssertionError.class)
+    void aMisprintNearTheRightPriceIsRefusedOrFlagged() {
+        Desk desk = desk("stock", "130", "");
+
+        Outcome outcome = desk.send(new Expiry("C", price("32")));
+
+        assertThat(outcome == REFUSED || !doubts(desk, "A").isEmpty()).isTrue();
     }
 
     @Test

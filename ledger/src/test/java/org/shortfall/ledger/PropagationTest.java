@@ -7,6 +7,8 @@ import static org.shortfall.ledger.Inputs.longRate;
 import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -169,6 +171,28 @@ class PropagationTest {
         carry();
         assertThat(second.quantity("A", "X")).isEqualTo(600);
         assertThat(second.rig.margin("A").reasons()).extracting(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWithdrawalReachesEveryShardAndUndoesASplitThatCameFirst(boolean isLate) {
+        Split split = new Split("ops", 1, "X", 2, 1, 10 * SECOND, SECOND);
+        decide(split);
+        carry();
+        decide(new Split("ops", 2, "X", 1, 2, 10 * SECOND, SECOND));
+        second.clock(isLate ? 11 : 2);
+        carry();
+        second.restart();
+        decide(split, Instrument.option("C", Kind.CALL, 4 * ONE, "X", 100 * ONE));
+        carry();
+        first.clock(12);
+        second.clock(12);
+
+        assertThat(first.quantity("A", "X")).isEqualTo(100);
+        assertThat(second.quantity("A", "X")).isEqualTo(100);
+        assertThat(terms(second, "C")).isEqualTo(terms(first, "C"));
+        assertThat(first.rig.margin("A").incomplete()).isFalse();
+        assertThat(second.rig.margin("A").incomplete()).isEqualTo(isLate);
     }
 
     @Test

@@ -133,7 +133,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_IN_BREAK(
                 Flag.INCOMPLETE,
                 true,
-                "a statement's cash had a break, and may have other money in place of this dividend: dismiss this once a statement after the pay date is booked"),
+                "a statement may have other money in place of this dividend: dismiss this once a statement after the pay date is booked"),
         FORGOTTEN_IN_DOUBT(
                 Flag.INCOMPLETE,
                 true,

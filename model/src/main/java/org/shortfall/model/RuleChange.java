@@ -56,6 +56,8 @@ public enum RuleChange {
 
     // Corporate actions.
     NEAR_TWINS(V5, "A split or a dividend that is much like another of those days is refused."),
+    SPLITS_ARE_WITHDRAWN(V5, "The opposite ratio at the same time withdraws a split that is still to come."),
+    FLAGS_FOLLOW_SYMBOLS(V5, "A doubt on an instrument names it by its present symbol."),
     FORMER_HOLDERS_FLAGGED(
             V5, "A doubt about a corporate action flags accounts that have sold out or been settled too."),
     ACTIONS_IN_ANY_ORDER(

@@ -70,6 +70,14 @@ public record Split(
         return new Split(source, sequence, instrument, newShares, oldShares, newEffectiveNs, newSentNs, undated);
     }
 
+    /** Whether this has the opposite ratio of another split of its stock, and states that one's time. */
+    public boolean withdraws(Split other) {
+        return !isImmediate()
+                && instrument.equals(other.instrument)
+                && effectiveNs == other.effectiveNs
+                && newShares * other.newShares == oldShares * other.oldShares;
+    }
+
     /** Whether this says the same as an earlier split. An immediate one says nothing about the time. */
     public boolean repeats(Split earlier) {
         return instrument.equals(earlier.instrument)

@@ -956,6 +956,7 @@ components:
         side: {type: string, enum: [credit, debit], description: Signs an unsigned amount}
         currency: {$ref: "#/components/schemas/Name"}
         time: {type: string, format: date-time, description: "Places it before or after a statement's cut-off. Without it, an account that has one is flagged"}
+        purpose: {type: string, enum: [deposit, withdrawal, transfer, interest, fee, dividend], description: "Without it, an amount near an unpaid dividend's flags the account"}
     Split:
       type: object
       additionalProperties: false

@@ -68,7 +68,12 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
 
     /** Whether this would be their first, and is nearer to the old shares' price than to that price converted. */
     public boolean suggestsOldShares(long price) {
-        return isCarried() && Math.abs(price - price(presentEra() - 1)) < Math.abs(price - price(presentEra()));
+        return isCarried() && isNearerOldShares(price);
+    }
+
+    public boolean isNearerOldShares(long price) {
+        long old = price(presentEra() - 1);
+        return Math.abs(price - old) < Math.abs(price - conversions.getLast().ratio().price(old));
     }
 
     public boolean isLatestOfItsEra(Quote tick) {
@@ -195,7 +200,7 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return gains;
     }
 
-    List<Conversion> since(int era) {
+    public List<Conversion> since(int era) {
         return conversions.subList(era, presentEra());
     }
 }

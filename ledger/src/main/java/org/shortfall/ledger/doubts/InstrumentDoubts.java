@@ -81,6 +81,13 @@ public final class InstrumentDoubts implements Section {
         }
     }
 
+    /** Each keeps its position. */
+    public void rename(int instrument, String symbol) {
+        for (Entry doubt : open.getOrDefault(instrument, List.of())) {
+            raise(instrument, doubt.stored.withInstrument(symbol), doubt.doubt.position);
+        }
+    }
+
     public boolean end(int instrument, Reason.Cause cause) {
         Entry old = find(instrument, cause);
         if (old != null) {

@@ -49,6 +49,8 @@ public enum Wording {
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
     REBOOKED_IN_STATEMENT(
             "its statement had a trade that was dismissed, and may or may not allow for a bust or correction: reconcile a later one"),
+    PRICE_IGNORED_SPLIT(
+            "a price did not move with a split that had no time, so the opening may have had that split: reconcile it"),
     DATED_AHEAD("a trade or cash movement is dated ahead of the clock, so its true time is not known"),
 
     // Prices.

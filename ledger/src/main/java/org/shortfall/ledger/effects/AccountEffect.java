@@ -166,7 +166,7 @@ public sealed interface AccountEffect extends Effect {
      *
      * @param payers the instruments whose dividends it concerns, with their names
      */
-    record MayPayDividend(Payment cash, Map<Integer, String> payers, long position) implements AccountEffect {
+    record MayPayDividend(Payment cash, Reason.Cause cause, Map<Integer, String> payers, long position) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
             for (Accrual paid : cash.mayPay(target)) {
@@ -176,7 +176,7 @@ public sealed interface AccountEffect extends Effect {
                             .raise(
                                     account,
                                     new NotedDoubt(
-                                            Reason.Cause.DIVIDEND_TWICE,
+                                            cause,
                                             paid.instrument(),
                                             name,
                                             paid.exTimeNs(),

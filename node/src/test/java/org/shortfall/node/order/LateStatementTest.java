@@ -157,6 +157,32 @@ class LateStatementTest {
                         statement(THURSDAY)));
     }
 
+    @Test
+    void itMayAllowForALateBustOfATradeThatASplitPaidAFractionFor() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(THURSDAY + " amendment", FRIDAY + " statement"),
+                        opening("BBB"),
+                        purchase(TUESDAY, "AAA", 333),
+                        new Event.Split(WEDNESDAY, "AAA", 5, 4),
+                        new Event.Amendment(THURSDAY, TUESDAY, 0, 1, false),
+                        statement(FRIDAY)));
+    }
+
+    @Test
+    void itMayLackTheDividendOfATradeThatWasBustedSince() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(THURSDAY + " statement"),
+                        opening("BBB"),
+                        purchase(TUESDAY, "AAA", 333),
+                        new Event.Dividend(WEDNESDAY, "AAA", 10, 30),
+                        statement(THURSDAY),
+                        new Event.Amendment(FRIDAY, TUESDAY, 0, 1, false)));
+    }
+
     private static void assertEnds(Verdict.Kind kind, Week week) {
         assertThat(Verdict.of(week)).singleElement().returns(kind, Verdict::kind);
     }

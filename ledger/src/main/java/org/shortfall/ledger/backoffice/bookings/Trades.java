@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import org.shortfall.margin.rules.Tie;
 import java.math.BigDecimal;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
@@ -152,6 +153,9 @@ public final class Trades {
         int buyer = names.survivor(instrument);
         if (buyer == instrument) {
             return;
+        }
+        if (state.doubts.isOnInstrument(buyer, Reason.Cause.UNSURE_MERGER)) {
+            effects.toAccount(account, new AccountEffect.Tied(new Tie(buyer, Reason.Cause.UNSURE_MERGER)));
         }
         long mergedNs = state.arrivals.absorbedNs(instrument);
         FormerNames.Former former = names.formerOwners.ofInstrument(instrument, timeNs);

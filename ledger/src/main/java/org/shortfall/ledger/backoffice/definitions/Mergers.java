@@ -30,7 +30,7 @@ record Mergers(Sections state) {
         if (survivor == buyer) {
             state.arrivals.merged(survivor, mergedNs);
             state.arrivals.boughtWithItsOptions(target);
-        } else if (one != 0 && other != 0 && one != other) {
+        } else {
             state.arrivals.joined(survivor, mergedNs);
         }
         Conversion buyersSplit = state.adjustments.of(buyer).latestConversion();

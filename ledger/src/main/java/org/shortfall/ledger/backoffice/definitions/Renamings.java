@@ -121,6 +121,7 @@ public final class Renamings {
         }
         state.expired.pastNames.renamed(id);
         names.setSymbol(id, names.spellings().id(change.newSymbol()));
+        state.doubts.renamed(id);
         return Verdict.SAVED;
     }
 

@@ -46,9 +46,12 @@ public final class Acceptance {
             return;
         }
         Input carried = FirmOrder.isCarried(input) && verdict.holds() ? asCarried(input) : null;
+        List<Split> pair = carried instanceof Split split ? state.splitAgreement.pairToCarry(split) : List.of();
         int from = inputs.size();
         addSplitsInEffect();
-        if (carried != null && !inputs.subList(from, inputs.size()).contains(carried)) {
+        if (!pair.isEmpty()) {
+            inputs.addAll(pair);
+        } else if (carried != null && !inputs.subList(from, inputs.size()).contains(carried)) {
             inputs.add(carried);
         }
         inputs.addAll(disputes);

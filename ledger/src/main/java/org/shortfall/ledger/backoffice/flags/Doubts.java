@@ -112,6 +112,13 @@ public final class Doubts {
         tieAllWhoHaveHeld(instrument, new Tie(instrument, cause));
     }
 
+    /** Follows each change of a symbol. An operator confirms the name in a flag, and the old one may come to mean another. */
+    public void renamed(int instrument) {
+        if (state.versions.has(RuleChange.FLAGS_FOLLOW_SYMBOLS)) {
+            onInstruments.rename(instrument, state.names.instruments().name(instrument));
+        }
+    }
+
     /** Whether the instrument has a doubt that must flag whoever trades it, even if that leaves them with none. */
     public boolean tiesTraders(int instrument) {
         return onInstruments.of(instrument).stream().anyMatch(reason -> OF_TRADERS.contains(reason.cause()))

@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import org.shortfall.ledger.backoffice.statements.StatedActions;
+import org.shortfall.ledger.actions.SplitHistory;
+import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -214,6 +217,35 @@ public final class UndatedOpenings {
                     account -> doubtIfUncovered(
                             account, effectiveNs, state.cutOffs.of(account).tradesNs()));
         }
+    }
+
+    /**
+     * Goes before each price of a stock that has had an action. If the first since a split with no time has not moved with it, the
+     * split is older than its arrival, so an opening with no cut-off may have had it too. A first price with no time may only be
+     * old, and is doubted as such, so the next decides.
+     */
+    public void pricedAfterSplit(int stock, long price, long timeNs, boolean isUndated) {
+        List<Split> splits = state.calendar.of(stock).inEffect();
+        if (splits.isEmpty() || !splits.getLast().undated() || !hasOneCutOff()) {
+            return;
+        }
+        SplitHistory history = state.adjustments.of(stock).splits();
+        if (history == null
+                || history.eraAt(timeNs) != history.presentEra()
+                || (history.isCarried() ? isUndated : !state.doubts.isOnInstrument(stock, Reason.Cause.UNDATED_PRICE))
+                || !history.isNearerOldShares(price)) {
+            return;
+        }
+        long sentNs = splits.getLast().effectiveNs();
+        IntConsumer doubtOpeners = id -> holders.forEach(id, account -> {
+            if (state.accounts.isDefined(account)
+&& loadedNs(account) > sentNs - StatedActions.UNDATED_SPLIT_NS
+                    && (state.cutOffs.of(account).tradesNs() == 0 || cameAfterItsCutOff(account))) {
+                doubt(account, 1, DOUBT.withDetail(Wording.PRICE_IGNORED_SPLIT));
+            }
+        });
+        doubtOpeners.accept(stock);
+        state.instruments.forEachOptionOn(stock, doubtOpeners);
     }
 
     public void paidDividend(int instrument, long exTimeNs) {

@@ -119,7 +119,7 @@ public final class DividendPayer {
         return Objects.requireNonNull(dividends.find(id)).instrument();
     }
 
-    /** Whether it is another copy of a dividend that the instrument has. One that differs in both day and amount may not be. */
+    /** Whether it is another copy of a dividend that the instrument has. One of another day may not be. */
     public boolean hasTwin(Dividend dividend, int id) {
         if (dividends.twinOf(id, dividend) != null) {
             return true;
@@ -128,8 +128,7 @@ public final class DividendPayer {
                 && ofRepeat(dividend, id) != null
                 && Stream.of(id, state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs()))
                         .flatMap(payer -> dividends.near(payer, dividend.exTimeNs(), TWINS_APART_NS))
-                        .anyMatch(other -> other.amount() == dividend.amount()
-                                || Math.abs(other.exTimeNs() - dividend.exTimeNs()) < Dividends.SHORTEST_DAY_NS);
+                        .anyMatch(other -> Dividends.areOfOneDay(other.exTimeNs(), dividend.exTimeNs()));
     }
 
     private String symbolOf(Dividend dividend) {

@@ -72,17 +72,18 @@ public final class Dividends implements Section {
         return byInstrument.containsKey(instrument);
     }
 
-    /**
-     * An earlier dividend with this one's amount and ex date, or null if there is none or it has been taken back. Sources
-     * give one ex date different times of day, and in different zones, so the times need not share a date in UTC.
-     */
+    /** Sources give one action different times of day, and in different zones, so the times need not share a date in UTC. */
+    public static boolean areOfOneDay(long oneNs, long otherNs) {
+        return oneNs / Times.NS_PER_DAY == otherNs / Times.NS_PER_DAY || Math.abs(oneNs - otherNs) < SHORTEST_DAY_NS;
+    }
+
+    /** An earlier dividend with this one's amount and ex date, or null if there is none or it has been taken back. */
     @Nullable
     Dividend twinOf(int instrument, Dividend dividend) {
         long exTimeNs = dividend.exTimeNs();
         List<Dividend> ofTheDay = byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
                 .map(Entry::dividend)
-                .filter(other -> other.exTimeNs() / Times.NS_PER_DAY == exTimeNs / Times.NS_PER_DAY
-                        || Math.abs(other.exTimeNs() - exTimeNs) < SHORTEST_DAY_NS)
+                .filter(other -> areOfOneDay(other.exTimeNs(), exTimeNs))
                 .toList();
         List<Dividend> twins = ofTheDay.stream()
                 .filter(other -> other.amount() == dividend.amount())

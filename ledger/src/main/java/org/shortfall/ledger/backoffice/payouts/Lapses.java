@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.Decimals;
+import org.shortfall.protocol.Marks;
+import java.util.function.IntPredicate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -21,6 +24,9 @@ import org.shortfall.model.Times;
  * settled in every other way, since shards may judge it differently and must still forget it together.
  */
 public record Lapses(Sections state, Effects effects) {
+    /** Some files give this for an option that is worth nothing. */
+    private static final long CENT = Decimals.ONE / 100;
+
     /** Whether the positions must stay open if the instrument is settled at this price. */
     boolean isDoubtful(int id, long price) {
         if (!state.versions.has(RuleChange.CHECKED_DELIVERIES) || !state.instruments.isOption(id)) {
@@ -39,32 +45,63 @@ public record Lapses(Sections state, Effects effects) {
      * Only a change of the judgement counts, so a confirmation stands.
      */
     public Verdict around(int underlying, long timeNs, Supplier<Verdict> take) {
-        if (!state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE) || !state.instruments.isListed(underlying)) {
-            return take.get();
-        }
         Map<Integer, Boolean> before = new TreeMap<>();
-        state.instruments.forEachOptionOn(underlying, option -> {
-            if (state.adjustments.isSettled(option) && mayBeItsClose(option, underlying, timeNs)) {
-                before.put(option, isDoubtful(option, settlementOf(option).price()));
-            }
-        });
+        noteJudgements(underlying, timeNs, _ -> true, before);
         Verdict verdict = take.get();
-        before.forEach((option, wasDoubtful) -> {
-            boolean isDoubtful = isDoubtful(option, settlementOf(option).price());
-            if (isDoubtful && !wasDoubtful) {
-                reopen(settlementOf(option));
-            } else if (wasDoubtful && !isDoubtful) {
-                end(option);
-            }
-        });
+        judgeAgain(before);
         return verdict;
     }
 
-    /** A later price is still better than one that is not known to be from the last day at all. */
+    /**
+     * The same for a feed's ticks that are dated before the settlement came, and so would have counted had they not been late. Later
+     * ones are the evening's trading. A live tick stops at the first comparison.
+     */
+    public void around(Marks ticks, Runnable take) {
+        Map<Integer, Boolean> before = new TreeMap<>();
+        long latestNs = state.arrivals.latestSettledNs();
+        for (int row = 0; row < ticks.size(); row++) {
+            long timeNs = ticks.timeNs(row);
+            if (timeNs < latestNs
+                    && state.instruments.isListed(ticks.instrument(row))
+                    && timeNs > state.instruments.latestTick(ticks.instrument(row)).timeNs()) {
+                noteJudgements(ticks.instrument(row), timeNs, option -> timeNs < state.arrivals.settledNs(option), before);
+            }
+        }
+        take.run();
+        judgeAgain(before);
+    }
+
+    private void noteJudgements(int underlying, long timeNs, IntPredicate chosen, Map<Integer, Boolean> judgements) {
+        if (state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE) && state.instruments.isListed(underlying)) {
+            state.instruments.forEachOptionOn(underlying, option -> {
+                if (state.adjustments.isSettled(option) && chosen.test(option) && mayBeItsClose(option, underlying, timeNs)) {
+                    judgements.put(option, isDoubtful(option, settlementOf(option).price()));
+                }
+            });
+        }
+    }
+
+    private void judgeAgain(Map<Integer, Boolean> before) {
+        before.forEach((option, wasDoubtful) -> {
+            // An epoch may have had it forgotten.
+            if (state.adjustments.isSettled(option)) {
+                boolean isDoubtful = isDoubtful(option, settlementOf(option).price());
+                if (isDoubtful && !wasDoubtful) {
+                    reopen(settlementOf(option));
+                } else if (wasDoubtful && !isDoubtful) {
+                    end(option);
+                }
+            }
+        });
+    }
+
+    /** A later price is still better than one that is not known to be from the last day at all, unless the settlement's own says where that ended. */
     private boolean mayBeItsClose(int option, int underlying, long timeNs) {
         long endNs = new MarksAtExpiry(state).endNs(option);
         return state.instruments.get(option).expiry() != null
-                && (timeNs < endNs || state.instruments.latestTick(underlying).timeNs() < endNs - Times.NS_PER_DAY);
+                && (timeNs < endNs
+                        || (settlementOf(option).price() <= CENT
+                                && state.instruments.latestTick(underlying).timeNs() < endNs - Times.NS_PER_DAY));
     }
 
     private Settlement settlementOf(int option) {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.Decimals;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -15,6 +16,8 @@ import org.shortfall.model.Times;
 /** Where an option's underlying may have stood when the option expired, in the shares of its strike. */
 record MarksAtExpiry(Sections state) {
     private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
+    private static final long MILLIONTH = Decimals.ONE / 1_000_000;
+    private static final long NO_LEVEL = Long.MIN_VALUE;
 
     /** The end of the option's last day. */
     long endNs(int option) {
@@ -41,12 +44,23 @@ record MarksAtExpiry(Sections state) {
         if (splits != null
                 && splits.eraAt(lastNs) != splits.presentEra()
                 && (own == null || own.effectiveNs() <= lastNs)) {
-            return LongStream.of(splits.price(splits.eraAt(lastNs)));
+            // The last price of the old shares may be from a later day, or an estimate from the new ones.
+            long last = splits.price(splits.eraAt(lastNs));
+            long then = state.prices.history.markAt(underlying, lastNs, NO_LEVEL);
+            return then == NO_LEVEL ? LongStream.of(last) : LongStream.of(inSharesOf(lastNs, splits, then), last);
         }
         long present = state.adjustments.markInForce(underlying);
         return state.adjustments.of(underlying).override() != null
                 ? LongStream.of(present)
                 : LongStream.of(present, state.prices.history.markAt(underlying, lastNs, present));
+    }
+
+    /** Each split has cut the price's last decimal, which must not take it across a strike. */
+    private static long inSharesOf(long timeNs, SplitHistory splits, long price) {
+        for (Conversion split : splits.since(splits.eraAt(timeNs)).reversed()) {
+            price = split.ratio().priceBefore(price);
+        }
+        return Math.ceilDiv(price, MILLIONTH) * MILLIONTH;
     }
 
     /** An index's settlement may be fixed at any hour of the day. */

@@ -101,6 +101,9 @@ public final class Ticks {
             state.prices.ticked(id);
         }
         SplitHistory splitsBefore = adjustments.of(id).splits();
+        if (isLatest) {
+            state.undated.pricedAfterSplit(id, tick.price(), tick.timeNs(), tick.undated());
+        }
         boolean isLatestOfItsEra =
                 adjustments.has(id) && takeInItsEra(id, tick.price(), tick.timeNs(), adjustments::set);
         if (isLatest) {
@@ -188,6 +191,10 @@ public final class Ticks {
 
     /** A mark that the shard can't use is passed over, as an epoch has nobody to refuse it to. */
     public void apply(Epoch epoch) {
+        state.prices.lapses.around(epoch.marks(), () -> take(epoch));
+    }
+
+    private void take(Epoch epoch) {
         if (epoch.undateAfterNs() != Epoch.KEEP_DATES) {
             long afterNs = Math.max(0, epoch.undateAfterNs());
             instruments.undateAfter(afterNs);
@@ -256,7 +263,9 @@ public final class Ticks {
 
     private void markAdjusted(int id, long price, long timeNs, long period) {
         long before = adjustments.marketMark(id);
-        instruments.takeIfLatest(id, price, timeNs);
+        if (instruments.takeIfLatest(id, price, timeNs)) {
+            state.undated.pricedAfterSplit(id, price, timeNs, false);
+        }
         takeInItsEra(id, price, timeNs, adjustments::requote);
         judge(id, before, period, timeNs);
     }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import org.shortfall.ledger.actions.Quote;
 import java.time.LocalDate;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
@@ -45,6 +46,7 @@ public final class Arrivals implements Section {
 
     private final LongRows rows = new LongRows(UNRECORDED_NS + 1);
     private final Sections state;
+    private long latestSettledNs;
 
     /** No row's is later. It spares a fill the look-up. */
     private long latestUnrecordedNs;
@@ -108,14 +110,24 @@ public final class Arrivals implements Section {
     public void settled(int id) {
         if (isInForce()) {
             rows.set(id, SETTLED_NS, nowNs());
+            latestSettledNs = Math.max(latestSettledNs, nowNs());
         }
+    }
+
+    public long settledNs(int id) {
+        return rows.get(id, SETTLED_NS);
+    }
+
+    /** No {@link #settledNs} is later. It may be lower after a restore, so it can only save a search. */
+    public long latestSettledNs() {
+        return latestSettledNs;
     }
 
     public void merged(int survivor, long timeNs) {
         rows.set(survivor, MERGED_NS, Math.max(timeNs, rows.get(survivor, MERGED_NS)));
     }
 
-    /** Two stocks that have had no action have become one, at different marks. They may always have been one company. */
+    /** Two stocks that have had no action have become one. Even equal marks do not show that they always were one company. */
     public void joined(int survivor, long timeNs) {
         rows.set(survivor, JOINED_NS, Math.max(timeNs, rows.get(survivor, JOINED_NS)));
     }
@@ -208,12 +220,10 @@ public final class Arrivals implements Section {
             // The split leaves these as they are, and the option is doubted until it is adjusted.
             return;
         }
-        // An option that came with its stock is in the same shares as that, and one with an earlier price is in the
-        // old.
         boolean isNewSeries = id != stock
-                && rows.get(stock, DEFINED_NS) < effectiveNs
                 && rows.get(id, DEFINED_NS) > effectiveNs
-                && !(isPriced && pricedNs < effectiveNs);
+                && !(isPriced && pricedNs < effectiveNs)
+                && !cameInOldShares(stock, ratio, effectiveNs);
         if (isNewSeries
                 || (strike == terms.strike() && rows.get(id, STRIKE_NS) > effectiveNs)
                 || (liquid == terms.liquidQuantity()
@@ -253,6 +263,17 @@ public final class Arrivals implements Section {
                 || (rows.get(id, STRIKE_NS) == 0 && (symbol == null || !symbol.suits(terms)));
     }
 
+    /** Whether the stock was defined after the split's time, and yet at a price like its last before. So then were its options. */
+    private boolean cameInOldShares(int stock, Ratio ratio, long effectiveNs) {
+        Quote last = state.instruments.latestTick(stock);
+        long opening = state.instruments.given(stock).price();
+        return rows.get(stock, DEFINED_NS) >= effectiveNs
+                && last.timeNs() != ListedInstrument.NEVER_TICKED
+                && last.timeNs() < effectiveNs
+                && opening != 0
+                && Math.abs(opening - last.price()) < Math.abs(opening - ratio.price(last.price()));
+    }
+
     private long unconverted(int id, int field, long present, long effectiveNs, LongUnaryOperator split) {
         long before = rows.get(id, field + 1);
         boolean isOfThisSplit = before != 0
@@ -272,6 +293,8 @@ public final class Arrivals implements Section {
 
     @Override
     public void restore(ByteReader item) {
-        latestUnrecordedNs = Math.max(latestUnrecordedNs, rows.get(rows.restore(item), UNRECORDED_NS));
+        int id = rows.restore(item);
+        latestUnrecordedNs = Math.max(latestUnrecordedNs, rows.get(id, UNRECORDED_NS));
+        latestSettledNs = Math.max(latestSettledNs, settledNs(id));
     }
 }

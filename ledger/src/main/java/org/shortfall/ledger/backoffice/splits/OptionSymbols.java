@@ -76,6 +76,7 @@ public record OptionSymbols(Sections state, Effects effects) {
             }
             if (old.equals(names().name(option))) {
                 names().setSymbol(option, spelling);
+                state.doubts.renamed(option);
             }
         });
         List<String> lost = new ArrayList<>();

@@ -140,10 +140,6 @@ public final class OwedTerms implements Section {
             return;
         }
         String name = state.names.instruments().name(option);
-        if (state.doubts.isOnInstrument(option, CAUSE)) {
-            state.doubts.raiseOnInstrument(
-                    option, CAUSE, owed.byActionNs.firstEntry().getValue().detail());
-        }
         owed.byTrader.forEach((account, reason) -> {
             if (state.doubts.end(account, CAUSE, reason.input())) {
                 state.doubts.raise(account, reason.withInstrument(name));

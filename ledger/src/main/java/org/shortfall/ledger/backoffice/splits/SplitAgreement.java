@@ -54,6 +54,13 @@ public final class SplitAgreement implements Section {
         return calendar.isToCome(original) ? withSentNs(original, 0) : immediate(original);
     }
 
+    /** For a withdrawn split or its withdrawal, both: a shard must never get one alone. Otherwise it is empty. */
+    public List<Split> pairToCarry(Split accepted) {
+        return calendar.withdrawnWith(accepted).stream()
+                .map(split -> withSentNs(split, 0))
+                .toList();
+    }
+
     /** A child of the deciding shard starts with that shard's splits as they stand. */
     public void forkFrom(int parent) {
         if (parent == FirmOrder.DECIDING_SHARD) {
@@ -69,7 +76,7 @@ public final class SplitAgreement implements Section {
 
     void onCarried(Split split) {
         toComeThere.removeIf(split::hasIdentityOf);
-        if (!split.isImmediate()) {
+        if (!split.isImmediate() && !toComeThere.removeIf(split::withdraws)) {
             toComeThere.add(split);
         }
     }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,12 +29,17 @@ public final class SplitCalendar implements Section {
     private static final int TIME = 0;
     private static final int TO_COME = 1;
     private static final int IN_EFFECT = 2;
+    private static final int WITHDRAWN = 3;
 
     private final Names names;
     private final Effects effects;
     private final LongConsumer onTime;
     private final List<Split> toCome = new ArrayList<>();
     private final List<Split> inEffect = new ArrayList<>();
+
+    /** Each split that never took effect, followed by its withdrawal. */
+    private final List<Split> withdrawn = new ArrayList<>();
+
     private final Map<NumberedId, Split> byIdentity = new HashMap<>();
     private final Map<Integer, OfStock> byStock = new HashMap<>();
     private final BitSet stocksToSplit = new BitSet();
@@ -160,12 +166,37 @@ public final class SplitCalendar implements Section {
     }
 
     void tookEffect(Split split) {
+        removeToCome(split);
+        addInEffect(split);
+    }
+
+    /** Both keep their identities, so neither applies if it is sent again. */
+    void withdraw(Split split, Split withdrawal) {
+        removeToCome(split);
+        addWithdrawn(split);
+        addWithdrawn(withdrawal);
+    }
+
+    /** A withdrawn split and its withdrawal, if this has the identity of either. Otherwise it is empty. */
+    List<Split> withdrawnWith(Split split) {
+        return IntStream.range(0, withdrawn.size())
+                .filter(index -> withdrawn.get(index).hasIdentityOf(split))
+                .mapToObj(index -> List.copyOf(withdrawn.subList(index & ~1, (index & ~1) + 2)))
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private void removeToCome(Split split) {
         List<Split> more = siblingsOf(split).toCome;
         Invariants.check(toCome.remove(split), "a split takes effect once");
         more.remove(split);
-        addInEffect(split);
         stocksToSplit.set(names.id(split.instrument()), !more.isEmpty());
         announceNext();
+    }
+
+    private void addWithdrawn(Split split) {
+        withdrawn.add(split);
+        byIdentity.put(identityOf(split), split);
     }
 
     private void addInEffect(Split split) {
@@ -197,6 +228,7 @@ public final class SplitCalendar implements Section {
     void replaceAll(UnaryOperator<Split> renamed) {
         toCome.replaceAll(renamed);
         inEffect.replaceAll(renamed);
+        withdrawn.replaceAll(renamed);
         byIdentity.replaceAll((_, split) -> renamed.apply(split));
         for (OfStock splits : byStock.values()) {
             splits.toCome.replaceAll(renamed);
@@ -215,12 +247,13 @@ public final class SplitCalendar implements Section {
     public Items freeze() {
         long frozenNs = nowNs;
         int inEffectCount = inEffect.size();
-        List<Split> splits = Stream.concat(inEffect.stream(), toCome.stream()).toList();
+        int standingCount = inEffectCount + toCome.size();
+        List<Split> splits = Stream.of(inEffect, toCome, withdrawn).flatMap(List::stream).toList();
         return new Items(1 + splits.size(), (out, index) -> {
             if (index == 0) {
                 out.u8(TIME).i64(frozenNs);
             } else {
-                out.u8(index <= inEffectCount ? IN_EFFECT : TO_COME).bytes(Smile.encode(splits.get(index - 1)));
+                out.u8(index <= inEffectCount ? IN_EFFECT : index <= standingCount ? TO_COME : WITHDRAWN).bytes(Smile.encode(splits.get(index - 1)));
             }
         });
     }
@@ -234,6 +267,7 @@ public final class SplitCalendar implements Section {
                 announceNext();
             }
             case TO_COME -> add(Smile.decode(item.bytes(), Split.class));
+            case WITHDRAWN -> addWithdrawn(Smile.decode(item.bytes(), Split.class));
             default -> addInEffect(Smile.decode(item.bytes(), Split.class));
         }
     }

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import org.shortfall.ledger.backoffice.payouts.Dividends;
+import org.shortfall.ledger.backoffice.bookings.Need;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -77,7 +79,8 @@ public final class Splits {
             return Verdict.CONFLICT;
         }
         int stock = state.names.instruments().id(split.instrument());
-        String refusal = refusal(split, stock);
+        Split withdrawn = split.effectiveNs() > calendar.bodyNs() ? withdrawnBy(split, calendar.of(stock).toCome()) : null;
+        String refusal = withdrawn == null ? refusal(split, stock) : null;
         if (state.versions.has(RuleChange.STOCK_MERGERS)
                 && stock == state.names.instruments().id(sent.instrument())
                 && state.names.instruments().wasMergedAway(sent.instrument(), instruments::isListed)) {
@@ -88,8 +91,29 @@ public final class Splits {
             return Verdict.refused(refusal);
         }
         state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
+        if (withdrawn != null) {
+            return withdraw(withdrawn, split, stock);
+        }
         boolean isUndated = split.isImmediate() && state.versions.has(RuleChange.EVERY_UNDATED_INPUT);
         schedule(isUndated ? split.asUndated() : split, stock);
+        return Verdict.SAVED;
+    }
+
+    private @Nullable Split withdrawnBy(Split split, List<Split> others) {
+        return state.versions.has(RuleChange.SPLITS_ARE_WITHDRAWN)
+                ? others.stream().filter(split::withdraws).findFirst().orElse(null)
+                : null;
+    }
+
+    /** The options' adjustments for the split go with it, and trades that waited for it are booked. */
+    private Verdict withdraw(Split split, Split withdrawal, int stock) {
+        calendar.withdraw(split, withdrawal);
+        family(stock).stream().forEach(id -> {
+            state.unadjusted.of(id).stream()
+                    .filter(waiting -> waiting.effectiveNs() == split.effectiveNs())
+                    .forEach(state.unadjusted::remove);
+            state.met.add(Need.instrument(id));
+        });
         return Verdict.SAVED;
     }
 
@@ -100,10 +124,11 @@ public final class Splits {
                 .symbolAt(sent.instrument(), state.propagation.isTaking() ? Long.MAX_VALUE : sent.effectiveNs());
     }
 
-    /** Whether it is another source's copy of a split of the stock, or of one that was merged into it. */
+    /** Whether it is another copy of a split of the stock, or of one that was merged into it. One of another day may not be. */
     boolean hasTwin(Split split, int stock) {
         boolean isOfTarget = state.names.instruments().isOfBoughtStock(split.instrument());
-        return twinOf(split, isOfTarget ? calendar.of(stock) : ownSplits(stock), true) != null;
+        Split twin = twinOf(split, isOfTarget ? calendar.of(stock) : ownSplits(stock), true);
+        return twin != null && Dividends.areOfOneDay(twin.effectiveNs(), split.effectiveNs());
     }
 
     /** The calendar also keeps a merged stock's splits under its buyer, whose shares they did not convert. */
@@ -143,6 +168,13 @@ public final class Splits {
         int source = state.names.sources().intern(split.source());
         if (state.identities.judge(source, split.sequence(), FINGERPRINT) == IdentityMatch.NEW) {
             state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
+        }
+        Split withdrawn = withdrawnBy(split, calendar.of(stock).toCome());
+        if (withdrawn != null) {
+            return withdraw(withdrawn, split, stock);
+        } else if (withdrawnBy(split, ownSplits(stock).inEffect()) != null) {
+            // It can only be undone here, which does not bring back fractions or the options' terms.
+            family(stock).stream().forEach(id -> converter.doubt(id, Phrase.of(Wording.DECIDED_BEFORE_ACTION)));
         }
         // A split can't be inserted before one that has already taken effect. If a later split has, this one takes
         // effect just after it, and the stock is doubted.

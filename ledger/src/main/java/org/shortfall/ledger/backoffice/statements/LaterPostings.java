@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -113,6 +114,9 @@ public final class LaterPostings implements PostingSink {
             case Traded trade -> add(trade);
             case Amended amended -> {
                 add(amended.trade());
+                if (hasHadActionSince(amended.trade())) {
+                    inexact.set(amended.account());
+                }
                 amendments
                         .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
                         .add(amended.trade());
@@ -155,12 +159,22 @@ public final class LaterPostings implements PostingSink {
         }
     }
 
+    /** A statement then has a fraction, a multiplier or an unpaid dividend that depends on whether it allows for an amendment. */
+    private boolean hasHadActionSince(Traded trade) {
+        return IntStream.of(trade.instrument(), names.survivor(trade.instrument())).anyMatch(id -> {
+            SplitHistory splits = adjustmentOf(id).splits();
+            PaidDividends paid = dividends.get(id);
+            return (splits != null && splits.eraAt(trade.timeNs()) != splits.presentEra())
+                    || (paid != null && paid.totals().latestNs() > trade.timeNs());
+        });
+    }
+
     /** Whether the stock has bought or been bought since the cut-off. */
     public boolean hasMerged(int instrument) {
         return names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs);
     }
 
-    /** Whether a merger or a change of terms may have left a difference in what {@link #undo} made of the account. */
+    /** Whether a merger, a change of terms or an amendment across an action may have left a difference in what {@link #undo} made of the account. */
     public boolean isInexact(int account) {
         return inexact.get(account);
     }

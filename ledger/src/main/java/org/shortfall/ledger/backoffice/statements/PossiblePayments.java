@@ -77,7 +77,7 @@ public record PossiblePayments(Sections state, Effects effects) {
     }
 
     private void ask(Payment cash, Map<Integer, String> payers) {
-        effects.toAccount(cash.account(), new AccountEffect.MayPayDividend(cash, payers, state.progress.position()));
+        effects.toAccount(cash.account(), new AccountEffect.MayPayDividend(cash, Reason.Cause.DIVIDEND_TWICE, payers, state.progress.position()));
     }
 
     private void doubtIfChanged(Amended amended, List<Payment> payments) {

@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
+import org.shortfall.ledger.effects.Payment;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.ledger.names.InstrumentNames;
@@ -39,7 +42,7 @@ import org.shortfall.model.Reason;
  */
 public record StatedActions(Sections state, Effects effects) {
     /** A split with no time may have taken effect this long before it was sent. */
-    private static final long UNDATED_SPLIT_NS = Duration.ofDays(7).toNanos();
+    public static final long UNDATED_SPLIT_NS = Duration.ofDays(7).toNanos();
 
     /** From the close at 16:00 to the end of the day. */
     private static final long EVENING_NS = Duration.ofHours(8).toNanos();
@@ -174,6 +177,27 @@ public record StatedActions(Sections state, Effects effects) {
     /** Follows the dismissal of a trade that a statement has. */
     void dismissed(int account, int instrument, long timeNs) {
         doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs());
+    }
+
+    /** Follows the dismissal of cash that a statement has. If that had no break, the cash may have passed for a dividend, or for its lack. */
+    void dismissed(int account, CashMovement cash) {
+        Shown shown = state.history.of(account);
+        int currency = state.instruments.currencyId(cash.currency());
+        if (!shown.isReconciled()
+                || cash.timeNs() <= shown.openedNs()
+                || shown.cashBreaks().stream()
+                        .anyMatch(found -> found.cutOffNs() >= cash.timeNs() && found.currency() == currency)) {
+            return;
+        }
+        Included included = shown.included();
+        if (included != null && included.cutOffNs() >= cash.timeNs()) {
+            note(account, Reason.Cause.DIVIDEND_IN_BREAK, included.first());
+        }
+        Payment opposite = new Payment(account, currency, cash.amount().negate(), state.cutOffs.of(account).cashNs(), false);
+        effects.toAccount(
+                account,
+                new AccountEffect.MayPayDividend(
+                        opposite, Reason.Cause.DIVIDEND_IN_BREAK, state.dividends.payers(), state.progress.position()));
     }
 
     /** Follows a statement's change to a holding, which may be from any time since the account was last checked. */

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.model.Accrual;
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -45,6 +47,9 @@ public final class StatementHistory {
         }
     }
 
+    /** The latest statement that was taken to include dividends, and the first of those. */
+    public record Included(long cutOffNs, Accrual first) {}
+
     /**
      * One account's. Each time is zero if there is none.
      *
@@ -62,8 +67,9 @@ public final class StatementHistory {
             List<CashBreak> cashBreaks,
             long amendedNs,
             long foreignNs,
-            long checkedNs) {
-        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0);
+            long checkedNs,
+@Nullable Included included) {
+        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null);
 
         private void write(ByteWriter out) {
             out.varint(openedNs).bool(isReconciled).varint(brokenNs).varint(cashBreaks.size());
@@ -71,7 +77,10 @@ public final class StatementHistory {
                     .signed(each.currency)
                     .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray())
 .varint(each.position));
-            out.varint(amendedNs).varint(foreignNs).varint(checkedNs);
+            out.varint(amendedNs).varint(foreignNs).varint(checkedNs).bool(included != null);
+            if (included != null) {
+                out.varint(included.cutOffNs).varint(included.first.exTimeNs()).varint(included.first.instrument());
+            }
         }
 
         private static Shown read(ByteReader in) {
@@ -87,7 +96,8 @@ public final class StatementHistory {
                             .toList(),
                     in.varint(),
                     in.varint(),
-                    in.varint());
+                    in.varint(),
+                    in.bool() ? new Included(in.varint(), new Accrual(in.varint(), (int) in.varint())) : null);
         }
     }
 
@@ -106,9 +116,9 @@ public final class StatementHistory {
             Closed closed = state.cutOffs.of(account);
             if (state.bookedBreaks.lines.get(account) != null) {
                 List<CashBreak> unknown = List.of(CashBreak.unknown(closed.cashNs()));
-                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0));
+                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0, null));
             } else if (closed.tradesNs() != 0) {
-                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0));
+                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null));
             }
         }
     }
@@ -140,12 +150,13 @@ public final class StatementHistory {
         long checkedNs = cutOff.timeNs() <= closed.tradesNs() || closed.halfAdjusted()
                 ? old.checkedNs
                 : closed.tradesNs() != 0 ? closed.tradesNs() : hasBegun ? state.undated.loadedNs(account) : cutOff.timeNs();
-        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs, checkedNs));
+        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs, checkedNs, old.included));
     }
 
     void booked(int account, StatementAdjustment adjustment) {
         Shown old = of(account);
         long cutOffNs = adjustment.cutOffNs();
+        List<Accrual> paid = adjustment.paidDividends();
         List<CashBreak> cash = new ArrayList<>(old.cashBreaks);
         adjustment.cash().stream()
                 .filter(line -> line.change().signum() != 0)
@@ -164,23 +175,24 @@ public final class StatementHistory {
                         adjustment.hasBreaks() || !adjustment.last() ? cutOffNs : old.brokenNs,
                         List.copyOf(cash),
                         old.amendedNs,
-                        old.foreignNs, old.checkedNs));
+                        old.foreignNs, old.checkedNs,
+paid == null ? old.included : new Included(cutOffNs, paid.getFirst())));
     }
 
     /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
     void hadUnbookedTrade(int account) {
         Shown old = of(account);
         long cutOffNs = state.cutOffs.of(account).tradesNs();
-        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs, old.checkedNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs, old.checkedNs, old.included));
     }
 
     void setAmended(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs, old.checkedNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs, old.checkedNs, old.included));
     }
 
     public void openedForeignBalance(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs, old.checkedNs));
+        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs, old.checkedNs, old.included));
     }
 }

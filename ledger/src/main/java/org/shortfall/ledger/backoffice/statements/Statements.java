@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.model.CashMovement;
 import java.util.List;
 import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -113,6 +114,10 @@ public final class Statements {
         Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
+        } else if (waiting != null
+                && waiting.input() instanceof CashMovement cash
+                && state.suspense.isHeldByCutOff(waiting)) {
+            state.statedActions.dismissed(account, cash);
         } else if (waiting != null
                 && waiting.input() instanceof Delivery delivery
                 && state.suspense.isHeldByCutOff(waiting)) {
