@@ -167,7 +167,7 @@ final class LoadCommand extends Subcommand {
             long timeNs = Times.toNs(cutOff.get());
             new Reconciler(cluster)
                     .cutOff(check.holders().stream()
-                            .map(account -> CutOff.ofOpening(account, timeNs))
+                            .map(account -> CutOff.ofOpening(account, timeNs, kind))
                             .toList());
             err().println("All that is dated up to " + cutOff.get() + " is taken to be in these accounts.");
         } else if (check.isAnOpening()) {

@@ -135,7 +135,7 @@ record InputEndpoints(
                     call,
                     body -> body.rows(fields, row -> {
                         if (row.has(AS_OF)) {
-                            CutOff cutOff = CutOff.ofOpening(row.name("account"), row.timeNs(AS_OF));
+                            CutOff cutOff = CutOff.ofOpening(row.name("account"), row.timeNs(AS_OF), kind);
                             if (!cutOffs.computeIfAbsent(cutOff.account(), _ -> cutOff)
                                     .equals(cutOff)) {
                                 throw new InvalidInputException(

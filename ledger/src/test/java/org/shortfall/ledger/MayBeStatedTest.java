@@ -16,6 +16,7 @@ import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 
+import org.shortfall.model.rows.RowKind;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Quantity;
@@ -438,6 +439,34 @@ class MayBeStatedTest {
         desk.send(split);
 
         assertThat(causes("A").contains(UNDATED_OPENING)).isEqualTo(isUndated);
+    }
+
+    /** The letters are the file of accounts, positions with no cut-off, the same with one, and a fill that they may include. */
+    @ParameterizedTest
+    @CsvSource({"apaf, true", "apfa, true", "paf, true", "apfd, false", "apdf, false"})
+    void onlyThePositionsOwnFileGivesThemACutOff(String steps, boolean flagged) {
+        OpeningPosition held = new OpeningPosition("B", "", "Y", 100);
+        for (char step : steps.toCharArray()) {
+            switch (step) {
+                case 'a' -> desk.rig.apply(CutOff.ofOpening("B", HOUR, RowKind.ACCOUNTS), account("B", 5));
+                case 'p' -> desk.rig.apply(UnknownTime.ofPositions("B"), held);
+                case 'd' -> desk.rig.apply(CutOff.ofOpening("B", HOUR), held);
+                default -> desk.fill("B", "Y", 100, "60", 30 * 3600);
+            }
+            desk.restart();
+        }
+
+        assertThat(causes("B")).isEqualTo(flagged ? List.of(UNDATED_OPENING) : List.of());
+    }
+
+    @Test
+    void aStatementMayAllowForTheChargesThatALaterBustGaveBack() {
+        desk.send(FILL);
+        desk.rig.apply(
+                new FillBust("s", 2, FILL),
+                new CashMovement("bank", 1, "A", BigDecimal.ONE, "USD", 500 * HOUR, Purpose.FEE));
+
+        assertThat(inventory(30 * HOUR).accounts().getFirst().inexact()).isTrue();
     }
 
     @Test

@@ -25,9 +25,9 @@ class AnyOrderTest {
 
     private static final int SHUFFLES = 3;
 
-    private record Failure(String shape, String report) {}
+    record Failure(String shape, String report) {}
 
-    private record Results(List<Verdict.Kind> shuffledAccounts, List<Failure> failures) {}
+    record Results(List<Verdict.Kind> shuffledAccounts, List<Failure> failures) {}
 
     @Test
     void everyAccountEndsRightOrSaysThatItMayNotBe() {
@@ -59,7 +59,7 @@ class AnyOrderTest {
         }
     }
 
-    private static Results run(long seed) {
+    static Results run(long seed) {
         RandomWeeks weeks = new RandomWeeks(seed);
         Results results = new Results(new ArrayList<>(), new ArrayList<>());
         Week week = weeks.week;

@@ -68,7 +68,7 @@ final class Author {
                 case Event.Cash cash -> cash(cash);
                 case Event.Statement statement -> state(statement.account());
                 case Event.Price price -> price(price);
-                case Event.Split split -> split(split.stock(), split.newShares(), split.oldShares(), () -> {});
+                case Event.Split split -> split(split.stock(), split.newShares(), split.oldShares(), null);
                 case Event.Dividend dividend -> dividend(dividend);
                 case Event.StockMerger merger -> merge(merger.target(), merger.buyer());
                 case Event.CashMerger merger -> buyOut(merger.stock());
@@ -261,24 +261,28 @@ final class Author {
         }
     }
 
-    /** No company splits twice by much the same ratio in one week. */
-    private void split(String stock, int newShares, int oldShares, Runnable beforeAdjustments) {
+    /** No company splits twice by much the same ratio in one week. A merger, if there is one, calls for terms whatever its ratio. */
+    private void split(String stock, int newShares, int oldShares, Runnable merger) {
         long roughRatio = Math.round(4 * Math.log((double) newShares / oldShares));
         if (model.instrument(stock).gone || newShares == oldShares || !splitsTaken.add(stock + " x" + roughRatio)) {
             return;
         }
+        Map<String, String> namesBefore = new HashMap<>();
+        model.optionsOn(stock).forEach(option -> namesBefore.put(option.id, option.name));
         happen(then -> then.split(stock, number(newShares), number(oldShares)));
         Row row = numbered("splits", "actions")
                 .with("instrument", stock, "new_shares", newShares, "old_shares", oldShares, "effective", time());
         send("split", Way.ANNOUNCE, null, row);
         List<Instrument> options = model.optionsOn(stock);
-        beforeAdjustments.run();
-        for (Instrument option : newShares % oldShares == 0 ? List.<Instrument>of() : options) {
+        if (merger != null) {
+            merger.run();
+        }
+        for (Instrument option : merger == null && newShares % oldShares == 0 ? List.<Instrument>of() : options) {
             if (newShares > oldShares && option.deliverable.stripTrailingZeros().scale() <= 0) {
                 BigDecimal strike = option.strike.multiply(option.multiplier).divide(option.deliverable, 2, HALF_UP);
-                adjust(option, strike, option.deliverable);
+                adjust(option, namesBefore.get(option.id), strike, option.deliverable);
             } else {
-                adjust(option, option.strike, option.multiplier);
+                adjust(option, namesBefore.get(option.id), option.strike, option.multiplier);
             }
         }
     }
@@ -304,7 +308,7 @@ final class Author {
         for (Instrument option :
                 dividend.thousandthsOfMark() > 50 ? model.optionsOn(stock.id) : List.<Instrument>of()) {
             BigDecimal cut = amount.multiply(option.deliverable).divide(option.multiplier, 2, HALF_UP);
-            adjust(option, cents(option.strike.subtract(cut)), option.multiplier);
+            adjust(option, option.name, cents(option.strike.subtract(cut)), option.multiplier);
         }
     }
 
@@ -322,8 +326,7 @@ final class Author {
         }
     }
 
-    private void adjust(Instrument option, BigDecimal strike, BigDecimal multiplier) {
-        String name = option.name;
+    private void adjust(Instrument option, String name, BigDecimal strike, BigDecimal multiplier) {
         String root = option.root == null ? null : option.id.substring(0, 3) + (1 + actionsOnRoot(option));
         BigDecimal deliverable = option.deliverable;
         happen(then -> then.adjust(option.id, root, strike, multiplier, deliverable));

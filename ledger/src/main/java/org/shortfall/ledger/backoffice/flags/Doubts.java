@@ -93,6 +93,9 @@ public final class Doubts {
             if (OF_TRADERS.contains(reason.cause())) {
                 state.instruments.cleared.revoke(instrument);
             }
+            if (reason.cause() == Reason.Cause.DISPUTED_ACTION) {
+                state.instruments.forEachOptionOn(instrument, state.instruments.cleared::revoke);
+            }
             onInstruments.raise(instrument, stored(reason), state.progress.position());
         }
     }
@@ -121,8 +124,14 @@ public final class Doubts {
 
     /** Whether the instrument has a doubt that must flag whoever trades it, even if that leaves them with none. */
     public boolean tiesTraders(int instrument) {
-        return onInstruments.of(instrument).stream().anyMatch(reason -> OF_TRADERS.contains(reason.cause()))
+        return (onInstruments.of(instrument).stream().anyMatch(reason -> OF_TRADERS.contains(reason.cause()))
+                        || isOnDisputedStock(instrument))
                 && state.versions.has(RuleChange.FORMER_HOLDERS_FLAGGED);
+    }
+
+    private boolean isOnDisputedStock(int option) {
+        return state.instruments.isOption(option)
+                && isOnInstrument(state.instruments.get(option).terms().underlying(), Reason.Cause.DISPUTED_ACTION);
     }
 
     /** Follows each booked trade. */
@@ -131,6 +140,10 @@ public final class Doubts {
             OF_TRADERS.stream()
                     .filter(cause -> isOnInstrument(instrument, cause))
                     .forEach(cause -> effects.toAccount(account, new AccountEffect.Tied(new Tie(instrument, cause))));
+            if (isOnDisputedStock(instrument)) {
+                int stock = state.instruments.get(instrument).terms().underlying();
+                effects.toAccount(account, new AccountEffect.Tied(new Tie(stock, Reason.Cause.DISPUTED_ACTION)));
+            }
         }
     }
 

@@ -43,9 +43,10 @@ public final class UndatedOpenings {
      * @param loadedNs when its latest opening cash or position came without a cut-off
      * @param statedNs when a cut-off was last sent for it
      * @param doubtedFromNs the time of the earliest input that may count twice. A dismissal leaves it
+     * @param hasUndatedPositions they came with no cut-off, and have not been given one since
      */
-    public record Known(long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed) {
-        private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0));
+    public record Known(long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed, boolean hasUndatedPositions) {
+        private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0), false);
 
         public boolean isDoubted() {
             return doubtedFromNs != 0;
@@ -57,6 +58,9 @@ public final class UndatedOpenings {
                     .varint(doubtedFromNs)
                     .varint(untimed.earliestNs)
                     .varint(untimed.givenNs);
+            if (hasUndatedPositions) {
+                out.bool(true);
+            }
         }
     }
 
@@ -106,8 +110,9 @@ public final class UndatedOpenings {
         long cutOffNs = state.cutOffs.of(account).tradesNs();
         if (cutOffNs == 0) {
             loaded(account);
+            setUndatedPositions(account, true);
             holders.add(instrument, account);
-        } else if (cameAfterItsCutOff(account)) {
+        } else if (hasUndatedPositions(account)) {
             holders.add(instrument, account);
             if (latestActionNs > cutOffNs) {
                 doubt(account, cutOffNs);
@@ -134,14 +139,20 @@ public final class UndatedOpenings {
     }
 
     private void doubtIfUncovered(int account, long timeNs, long cutOffNs) {
-        if (cutOffNs == 0 || (timeNs > cutOffNs && cameAfterItsCutOff(account))) {
+        if (cutOffNs == 0 || (timeNs > cutOffNs && hasUndatedPositions(account))) {
             doubtIfEarlier(account, timeNs);
         }
     }
 
-    /** Whether positions have come with no cut-off since one was last sent for the account. */
-    private boolean cameAfterItsCutOff(int account) {
-        return of(account).loadedNs > of(account).statedNs && hasOneCutOff();
+    private boolean hasUndatedPositions(int account) {
+        return of(account).hasUndatedPositions;
+    }
+
+    private void setUndatedPositions(int account, boolean areUndated) {
+        Known old = of(account);
+        if (hasOneCutOff() && old.hasUndatedPositions != areUndated) {
+            times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, old.untimed, areUndated));
+        }
     }
 
     private boolean hasOneCutOff() {
@@ -240,7 +251,7 @@ public final class UndatedOpenings {
         IntConsumer doubtOpeners = id -> holders.forEach(id, account -> {
             if (state.accounts.isDefined(account)
 && loadedNs(account) > sentNs - StatedActions.UNDATED_SPLIT_NS
-                    && (state.cutOffs.of(account).tradesNs() == 0 || cameAfterItsCutOff(account))) {
+                    && (state.cutOffs.of(account).tradesNs() == 0 || hasUndatedPositions(account))) {
                 doubt(account, 1, DOUBT.withDetail(Wording.PRICE_IGNORED_SPLIT));
             }
         });
@@ -270,13 +281,16 @@ public final class UndatedOpenings {
                 && state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
             openedCurrencies.put(account, List.of());
         }
+        if (!cutOff.ofAccounts()) {
+            setUndatedPositions(account, false);
+        }
         if (isInForce()) {
             Known old = of(account);
             long statedNs = Math.max(state.progress.timeNs(), hasOneCutOff() ? old.loadedNs : 0);
-            times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed));
+            times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
                 doubt(account, cutOff.timeNs());
-            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs && !isOutdated(account, cutOff)) {
+            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs && !isOutdated(account, cutOff) && !old.hasUndatedPositions) {
                 endDoubt(account);
             }
         }
@@ -307,6 +321,7 @@ public final class UndatedOpenings {
                 && state.cutOffs.of(account).tradesNs() != 0
                 && !state.history.of(account).isReconciled()) {
             loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
+            setUndatedPositions(account, true);
         }
     }
 
@@ -323,7 +338,7 @@ public final class UndatedOpenings {
         Untimed open = old.untimed.givenNs > cutOffNs ? old.untimed : new Untimed(Long.MAX_VALUE, 0);
         Untimed both =
                 new Untimed(Math.min(open.earliestNs, time.earliestNs()), Math.max(open.givenNs, time.givenNs()));
-        times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both));
+        times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both, old.hasUndatedPositions));
     }
 
     private void mayBeFrom(int account, Untimed time) {
@@ -360,7 +375,7 @@ public final class UndatedOpenings {
     private void endDoubt(int account) {
         Known old = of(account);
         if (old.isDoubted()) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, 0, old.untimed));
+            times.put(account, new Known(old.loadedNs, old.statedNs, 0, old.untimed, old.hasUndatedPositions));
             state.doubts.end(account, DOUBT.cause(), DOUBT.input());
         }
     }
@@ -372,7 +387,7 @@ public final class UndatedOpenings {
     private void loaded(int account, long nowNs) {
         Known old = of(account);
         if (nowNs > old.loadedNs) {
-            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed));
+            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
             latestLoadNs = Math.max(latestLoadNs, nowNs);
         }
     }
@@ -395,7 +410,7 @@ public final class UndatedOpenings {
             state.doubts.raise(account, reason);
         }
         if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed));
+            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed, old.hasUndatedPositions));
         }
     }
 
@@ -408,7 +423,7 @@ public final class UndatedOpenings {
     }
 
     private Known restored(ByteReader in) {
-        Known known = new Known(in.varint(), in.varint(), in.varint(), new Untimed(in.varint(), in.varint()));
+        Known known = new Known(in.varint(), in.varint(), in.varint(), new Untimed(in.varint(), in.varint()), in.remaining() > 0 && in.bool());
         latestLoadNs = Math.max(latestLoadNs, known.loadedNs);
         return known;
     }

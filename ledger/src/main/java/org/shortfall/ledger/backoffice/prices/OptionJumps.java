@@ -179,7 +179,7 @@ public final class OptionJumps {
         Definition definition = instruments.get(id);
         Terms was = old.terms();
         Terms now = definition.terms();
-        boolean isOtherContract = was.kind() != now.kind() || was.underlying() != now.underlying();
+        boolean isOtherContract = was.kind() != now.kind() || !isOnTheSameShares(was, now);
         boolean isRestated = was.strike() != now.strike()
                 || !was.multiplier().equals(now.multiplier())
                 || !Objects.equals(was.deliverable(), now.deliverable())
@@ -189,6 +189,14 @@ public final class OptionJumps {
         if (isOtherContract || (isRestated && !table.isSuspect(id))) {
             table.clear(id);
         }
+    }
+
+    /** A merger moves an option to shares of the same worth, and its quote may have yet to catch up with the target's last move. */
+    private boolean isOnTheSameShares(Terms was, Terms now) {
+        return was.underlying() == now.underlying()
+                || (was.kind().isOption()
+                        && state.names.instruments().survivor(was.underlying()) == now.underlying()
+                        && state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER));
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import org.shortfall.model.Reason;
 import org.shortfall.ledger.backoffice.payouts.Dividends;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import java.util.BitSet;
@@ -380,8 +381,21 @@ public final class Splits {
                     .filter(instruments::isOption)
                     .forEach(option -> converter.doubt(option, Phrase.of(Wording.TERMS_MAY_HAVE_SPLIT)));
         }
-        adjustedFirst.stream().forEach(id -> state.unadjusted.doubt(id, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN)));
+        adjustedFirst.stream().forEach(id -> doubtOvertaken(id, split.effectiveNs()));
         calendar.tookEffect(split);
+    }
+
+    /** The split has been put after the option's adjustment, so it has converted a price from between the two. New terms don't mend that. */
+    private void doubtOvertaken(int option, long effectiveNs) {
+        Phrase why = Phrase.of(Wording.ADJUSTMENT_OVERTAKEN);
+        state.unadjusted.doubt(option, why);
+        SplitHistory history = adjustments.of(option).splits();
+        if (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                && history != null
+                && history.isCarried()
+                && instruments.latestTick(option).timeNs() >= effectiveNs) {
+            state.doubts.raiseOnInstrument(option, Reason.Cause.UNDATED_PRICE, why);
+        }
     }
 
     private Conversion conversion(int id, Ratio ratio, long effectiveNs) {

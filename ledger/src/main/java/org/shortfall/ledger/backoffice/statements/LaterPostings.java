@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.model.CashMovement;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -55,6 +59,11 @@ public final class LaterPostings implements PostingSink {
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
     private final Map<Integer, List<Traded>> amendments = new HashMap<>();
     private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
+
+    // A bust or correction settles its trade's charges at its own time, and a statement may allow for that too.
+    private final Map<Integer, Set<Long>> amendedNs = new HashMap<>();
+    private final Map<Integer, Set<Long>> feesNs = new HashMap<>();
+
     private final BitSet redefined;
 
     /** The accounts that {@link #undo} may not take back exactly. */
@@ -114,6 +123,7 @@ public final class LaterPostings implements PostingSink {
             case Traded trade -> add(trade);
             case Amended amended -> {
                 add(amended.trade());
+                amendedNs.computeIfAbsent(amended.account(), _ -> new HashSet<>()).add(amended.timeNs());
                 if (hasHadActionSince(amended.trade())) {
                     inexact.set(amended.account());
                 }
@@ -121,7 +131,12 @@ public final class LaterPostings implements PostingSink {
                         .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
                         .add(amended.trade());
             }
-            case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
+            case Paid paid -> {
+                net.addCash(paid.account(), paid.currency(), paid.amount());
+                if (paid.purpose() == CashMovement.Purpose.FEE) {
+                    feesNs.computeIfAbsent(paid.account(), _ -> new HashSet<>()).add(paid.timeNs());
+                }
+            }
             case PaidLate(Paid paid, long _) -> {
                 net.addCash(paid.account(), paid.currency(), paid.amount());
                 if (!paid.isAfter(cutOffNs)) {
@@ -174,9 +189,10 @@ public final class LaterPostings implements PostingSink {
         return names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs);
     }
 
-    /** Whether a merger, a change of terms or an amendment across an action may have left a difference in what {@link #undo} made of the account. */
+    /** Whether a merger, a change of terms or an amendment with charges or across an action may have left a difference in what {@link #undo} made of the account. */
     public boolean isInexact(int account) {
-        return inexact.get(account);
+        return inexact.get(account)
+                || !Collections.disjoint(amendedNs.getOrDefault(account, Set.of()), feesNs.getOrDefault(account, Set.of()));
     }
 
     /** The account's later busts and corrections, as a statement that knew of them would count them. */

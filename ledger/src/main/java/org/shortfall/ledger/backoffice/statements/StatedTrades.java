@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -62,8 +63,17 @@ public record StatedTrades(Sections state) {
                 && !root.rank().equals(Rank.ORIGINAL)) {
             state.history.setAmended(account, state.postings.presentNs());
         }
+        dismissing(account, instrumentOf(trade), trade.timeNs());
+    }
+
+    /** The same for any change to this holding. The comparison may have taken it for the trade of a bust that came since the cut-off. */
+    void dismissing(int account, int instrument, long timeNs) {
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        if (state.postings.of(account).anyMatch(each -> each instanceof Amended && each.isAfter(cutOffNs))) {
+            state.history.setAmended(account, state.postings.presentNs());
+        }
         state.history.hadUnbookedTrade(account);
-        state.statedActions.dismissed(account, instrumentOf(trade), trade.timeNs());
+        state.statedActions.dismissed(account, instrument, timeNs);
         if (state.history.of(account).amendedNs() != 0) {
             state.doubts.raise(
                     account,

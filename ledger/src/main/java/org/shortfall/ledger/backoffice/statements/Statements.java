@@ -123,7 +123,7 @@ public final class Statements {
                 && state.suspense.isHeldByCutOff(waiting)) {
             int option = state.names.instruments().idAt(delivery.option(), delivery.timeNs());
             if (state.instruments.isListed(option) && state.instruments.isOption(option)) {
-                state.statedActions.dismissed(
+                new StatedTrades(state).dismissing(
                         account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
             }
         }
