@@ -22,17 +22,15 @@ import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.SUSPECT_FILL;
 import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.shortfall.model.Outcome;
-import org.shortfall.model.OptionAdjustment;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
@@ -40,6 +38,8 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
@@ -526,13 +526,15 @@ class ActionOrderTest {
 
     @Test
     @ExpectedToFail(
-            value = "until the next price, a split with no time converts an opening with no cut-off that has it already",
+            value =
+                    "until the next price, a split with no time converts an opening with no cut-off that has it already",
             withExceptions = AssertionError.class)
     void soDoesTheSplitItself() {
         desk.send(new OpeningPosition("C", "", "X", 1250));
         desk.send(Split.now("actions", 1, "X", 5, 4, 100 * SECOND));
 
-        assertThat(desk.quantity("C", "X") == 1250 || !doubts(desk, "C").isEmpty()).isTrue();
+        assertThat(desk.quantity("C", "X") == 1250 || !doubts(desk, "C").isEmpty())
+                .isTrue();
     }
 
     @Test

@@ -16,23 +16,20 @@ import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 
-import org.shortfall.model.rows.RowKind;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.shortfall.model.StatementAdjustment.OfPosition;
-import org.shortfall.model.Quantity;
-import org.shortfall.model.CashMovement.Purpose;
-import java.util.ArrayList;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
@@ -46,12 +43,15 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
+import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.service.Inventory;
@@ -184,7 +184,9 @@ class MayBeStatedTest {
     @CsvSource({"100, true, true", "-100, false, true", "5000, false, false"})
     void cashThatAStatementHadWithNoBreakMayHavePassedForADividend(long amount, boolean seemsPaid, boolean flagged) {
         desk.send(DIVIDEND);
-        Accrual[] paid = {new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X"))};
+        Accrual[] paid = {
+            new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X"))
+        };
         reconcile(30 * HOUR, 0, seemsPaid ? paid : new Accrual[0]);
         desk.restart();
         desk.send(cash(1, amount, "USD", 25 * HOUR));
@@ -199,7 +201,10 @@ class MayBeStatedTest {
             withExceptions = AssertionError.class)
     void soMayCashThatNeverComes() {
         desk.send(DIVIDEND);
-        reconcile(30 * HOUR, 0, new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
+        reconcile(
+                30 * HOUR,
+                0,
+                new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
 
         assertThat(desk.cash("A").intValue() == 1200 || !causes("A").isEmpty()).isTrue();
     }

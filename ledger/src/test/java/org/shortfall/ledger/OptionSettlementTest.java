@@ -13,14 +13,12 @@ import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.shortfall.protocol.Marks;
-import org.shortfall.protocol.Epoch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
@@ -31,6 +29,8 @@ import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 
 /** A and B are each short ten calls at 100, which expired yesterday. */
 class OptionSettlementTest {
@@ -128,7 +128,9 @@ class OptionSettlementTest {
         restart(desk);
 
         int stock = desk.rig.ledger.names().instruments().id("X");
-        Marks ticks = new Marks.Builder(1).add(stock, price("110"), (CLOSE + afterS) * SECOND).build();
+        Marks ticks = new Marks.Builder(1)
+                .add(stock, price("110"), (CLOSE + afterS) * SECOND)
+                .build();
         desk.rig.apply(Epoch.of((CLOSE + 180) * SECOND, ticks));
 
         assertThat(doubts(desk, "A").contains(AWAITED_DELIVERY)).isEqualTo(flagged);

@@ -7,12 +7,12 @@ import static org.shortfall.ledger.Inputs.longRate;
 import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.CloseSource;

@@ -1,7 +1,7 @@
 package org.shortfall.model;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deposit, or a withdrawal if negative. It shares its source's numbering with fills.
@@ -18,7 +18,8 @@ public record CashMovement(
         BigDecimal amount,
         String currency,
         @Added long timeNs,
-        @Added @Nullable Purpose purpose) implements Input.ForAccount {
+        @Added @Nullable Purpose purpose)
+        implements Input.ForAccount {
     /** The order is stored. */
     public enum Purpose {
         DEPOSIT,

@@ -19,7 +19,8 @@ public record CutOff(
         boolean withCash,
         @Added boolean opening,
         @Added boolean trial,
-@Added boolean ofAccounts) implements Input.ForAccount {
+        @Added boolean ofAccounts)
+        implements Input.ForAccount {
     public CutOff {
         Limits.name("account", account);
         Limits.whole("cut-off", timeNs, 1, Long.MAX_VALUE - 1);

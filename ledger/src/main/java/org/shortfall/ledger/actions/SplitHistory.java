@@ -73,7 +73,8 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
 
     public boolean isNearerOldShares(long price) {
         long old = price(presentEra() - 1);
-        return Math.abs(price - old) < Math.abs(price - conversions.getLast().ratio().price(old));
+        return Math.abs(price - old)
+                < Math.abs(price - conversions.getLast().ratio().price(old));
     }
 
     public boolean isLatestOfItsEra(Quote tick) {

@@ -114,7 +114,7 @@ public enum Wording {
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),
-    LATER_SPLIT_FIRST("a later split took effect here first: reconcile its holders, then confirm it"),
+    LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(
             "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),
     RECONCILE_CASH("reconcile its cash, and dismiss this");

@@ -5,16 +5,13 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.margin.accounts.Invariants;
-import org.shortfall.margin.accounts.LotHistory;
 import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Tie;
@@ -166,21 +163,15 @@ public sealed interface AccountEffect extends Effect {
      *
      * @param payers the instruments whose dividends it concerns, with their names
      */
-    record MayPayDividend(Payment cash, Reason.Cause cause, Map<Integer, String> payers, long position) implements AccountEffect {
+    record MayPayDividend(Payment cash, Reason.Cause cause, Map<Integer, String> payers, long position)
+            implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
             for (Accrual paid : cash.mayPay(target)) {
                 String name = payers.get(paid.instrument());
                 if (name != null) {
                     target.noted()
-                            .raise(
-                                    account,
-                                    new NotedDoubt(
-                                            cause,
-                                            paid.instrument(),
-                                            name,
-                                            paid.exTimeNs(),
-                                            position));
+                            .raise(account, new NotedDoubt(cause, paid.instrument(), name, paid.exTimeNs(), position));
                 }
             }
         }
@@ -221,7 +212,9 @@ public sealed interface AccountEffect extends Effect {
         @Override
         public void applyTo(Book target, int account) {
             target.noted()
-                    .end(account, doubt -> doubt.position() == position && doubt.cause() == Reason.Cause.DIVIDEND_IN_BREAK);
+                    .end(
+                            account,
+                            doubt -> doubt.position() == position && doubt.cause() == Reason.Cause.DIVIDEND_IN_BREAK);
         }
     }
 

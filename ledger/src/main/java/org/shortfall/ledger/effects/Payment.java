@@ -31,8 +31,7 @@ public record Payment(int account, int currency, BigDecimal amount, long timeNs,
 
     /** Whether what would be left over, as tax, a fee or another item, is smaller than both the dividend and the cash. */
     private boolean isMostly(BigDecimal dividend) {
-        return isOverHalfOf(dividend)
-                && amount.abs().compareTo(dividend.abs().multiply(BigDecimal.TWO)) < 0;
+        return isOverHalfOf(dividend) && amount.abs().compareTo(dividend.abs().multiply(BigDecimal.TWO)) < 0;
     }
 
     private boolean isOverHalfOf(BigDecimal dividend) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.state;
 
-import org.shortfall.ledger.backoffice.statements.PossiblePayments;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -49,6 +48,7 @@ import org.shortfall.ledger.backoffice.splits.UndatedFills;
 import org.shortfall.ledger.backoffice.statements.BookedBreaks;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.PossiblePayments;
 import org.shortfall.ledger.backoffice.statements.StatedActions;
 import org.shortfall.ledger.backoffice.statements.StatementHistory;
 import org.shortfall.ledger.backoffice.statements.Statements;

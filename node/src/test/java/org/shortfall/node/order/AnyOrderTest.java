@@ -43,13 +43,11 @@ class AnyOrderTest {
         System.out.printf(
                 "%d seeds, %d failing runs. Accounts of shuffled weeks: %s%n", SEEDS, failures.size(), accounts);
 
-        String unexpected = failures.stream()
-                .collect(groupingBy(Failure::shape, TreeMap::new, toList()))
-                .values()
-                .stream()
-                .sorted(Comparator.comparingInt(alike -> -alike.size()))
-                .map(alike -> alike.size() + " x " + alike.getFirst().report)
-                .collect(joining("\n"));
+        String unexpected =
+                failures.stream().collect(groupingBy(Failure::shape, TreeMap::new, toList())).values().stream()
+                        .sorted(Comparator.comparingInt(alike -> -alike.size()))
+                        .map(alike -> alike.size() + " x " + alike.getFirst().report)
+                        .collect(joining("\n"));
         assertThat(unexpected).withFailMessage("%n%s", unexpected).isEmpty();
         // One seed that is run again may well have most of its accounts flagged.
         if (SEEDS > 1) {

@@ -173,7 +173,10 @@ final class Author {
             happen(then -> then.account(account).credit(cash.currency(), number(cash.amount())));
             if (cash.route() != Route.STATEMENT || !leaveToStatement(account)) {
                 Row row = numbered("cash", "bank").with("account", account, "amount", cash.amount());
-                report("cash", account, row.with("currency", cash.currency(), "time", time(), "purpose", purposeOf(cash)));
+                report(
+                        "cash",
+                        account,
+                        row.with("currency", cash.currency(), "time", time(), "purpose", purposeOf(cash)));
             }
         }
     }

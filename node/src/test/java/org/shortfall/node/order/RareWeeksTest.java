@@ -8,9 +8,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The seeds beyond those of the build that have shown a bug. journal/a-week-in-any-order.md says which. */
 class RareWeeksTest {
     @ParameterizedTest
-    @ValueSource(longs = {
-        885, 1457, 4044, 6987, 7347, 11507, 12694, 15675, 16048, 16129, 16447, 24745, 25309, 32161, 32763, 35616, 36220, 36316, 39871, 52828
-    })
+    @ValueSource(
+            longs = {
+                885, 1457, 4044, 6987, 7347, 11507, 12694, 15675, 16048, 16129, 16447, 24745, 25309, 32161, 32763,
+                35616, 36220, 36316, 39871, 52828
+            })
     void everyAccountEndsRightOrSaysThatItMayNotBe(long seed) {
         assertThat(AnyOrderTest.run(seed).failures()).isEmpty();
     }

@@ -218,7 +218,8 @@ final class Charges {
         for (Charge charge : charges) {
             BigDecimal amount = isRefund ? charge.amount() : charge.amount().negate();
             if (amount.signum() != 0) {
-                book.accept(new CashMovement(id.source(), 0, id.account(), amount, charge.currency(), timeNs, CashMovement.Purpose.FEE));
+                book.accept(new CashMovement(
+                        id.source(), 0, id.account(), amount, charge.currency(), timeNs, CashMovement.Purpose.FEE));
             }
         }
     }

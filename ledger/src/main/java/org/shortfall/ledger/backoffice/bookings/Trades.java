@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.shortfall.margin.rules.Tie;
 import java.math.BigDecimal;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
@@ -28,6 +27,7 @@ import org.shortfall.ledger.names.FormerNames;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -237,7 +237,8 @@ public final class Trades {
         book(account, book, instrument, millionths, price, timeNs);
         state.delivered.traded(account, instrument, millionths, timeNs, true);
         state.prices.redefinedHoldings.amended(account, instrument, timeNs);
-        Amended amended = new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs());
+        Amended amended =
+                new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs());
         postings.add(amended);
         state.payments.amended(amended);
     }

@@ -1,13 +1,13 @@
 package org.shortfall.ledger.backoffice.openings;
 
-import org.shortfall.ledger.backoffice.statements.StatedActions;
-import org.shortfall.ledger.actions.SplitHistory;
-import java.util.function.IntConsumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
+import org.shortfall.ledger.backoffice.statements.StatedActions;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -45,7 +45,8 @@ public final class UndatedOpenings {
      * @param doubtedFromNs the time of the earliest input that may count twice. A dismissal leaves it
      * @param hasUndatedPositions they came with no cut-off, and have not been given one since
      */
-    public record Known(long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed, boolean hasUndatedPositions) {
+    public record Known(
+            long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed, boolean hasUndatedPositions) {
         private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0), false);
 
         public boolean isDoubted() {
@@ -250,7 +251,7 @@ public final class UndatedOpenings {
         long sentNs = splits.getLast().effectiveNs();
         IntConsumer doubtOpeners = id -> holders.forEach(id, account -> {
             if (state.accounts.isDefined(account)
-&& loadedNs(account) > sentNs - StatedActions.UNDATED_SPLIT_NS
+                    && loadedNs(account) > sentNs - StatedActions.UNDATED_SPLIT_NS
                     && (state.cutOffs.of(account).tradesNs() == 0 || hasUndatedPositions(account))) {
                 doubt(account, 1, DOUBT.withDetail(Wording.PRICE_IGNORED_SPLIT));
             }
@@ -287,10 +288,15 @@ public final class UndatedOpenings {
         if (isInForce()) {
             Known old = of(account);
             long statedNs = Math.max(state.progress.timeNs(), hasOneCutOff() ? old.loadedNs : 0);
-            times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
+            times.put(
+                    account,
+                    new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
                 doubt(account, cutOff.timeNs());
-            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs && !isOutdated(account, cutOff) && !old.hasUndatedPositions) {
+            } else if (cutOff.withCash()
+                    && cutOff.timeNs() < old.doubtedFromNs
+                    && !isOutdated(account, cutOff)
+                    && !old.hasUndatedPositions) {
                 endDoubt(account);
             }
         }
@@ -423,7 +429,12 @@ public final class UndatedOpenings {
     }
 
     private Known restored(ByteReader in) {
-        Known known = new Known(in.varint(), in.varint(), in.varint(), new Untimed(in.varint(), in.varint()), in.remaining() > 0 && in.bool());
+        Known known = new Known(
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                new Untimed(in.varint(), in.varint()),
+                in.remaining() > 0 && in.bool());
         latestLoadNs = Math.max(latestLoadNs, known.loadedNs);
         return known;
     }

@@ -2,7 +2,6 @@ package org.shortfall.ledger.backoffice.payouts;
 
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
-import org.shortfall.model.CashMovement;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Instrument;
@@ -193,7 +193,11 @@ public final class Deliveries {
             int currency = state.instruments.get(option).terms().currency();
             effects.cash(account, currency, delivered.remainder().negate());
             var paid = new DatedPostings.Paid(
-                    account, currency, delivered.remainder().negate(), delivery.timeNs(), state.payments.kept(CashMovement.Purpose.TRANSFER));
+                    account,
+                    currency,
+                    delivered.remainder().negate(),
+                    delivery.timeNs(),
+                    state.payments.kept(CashMovement.Purpose.TRANSFER));
             state.postings.add(isLate ? new DatedPostings.PaidLate(paid, state.postings.presentNs()) : paid);
         }
     }

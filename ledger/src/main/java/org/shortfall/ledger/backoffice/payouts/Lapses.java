@@ -1,11 +1,9 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.Decimals;
-import org.shortfall.protocol.Marks;
-import java.util.function.IntPredicate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
@@ -14,9 +12,11 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Anchor;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
+import org.shortfall.protocol.Marks;
 
 /**
  * Doubts an option that is settled at far less than it is in the money by, as nearly all of those are exercised. Its positions
@@ -63,8 +63,12 @@ public record Lapses(Sections state, Effects effects) {
             long timeNs = ticks.timeNs(row);
             if (timeNs < latestNs
                     && state.instruments.isListed(ticks.instrument(row))
-                    && timeNs > state.instruments.latestTick(ticks.instrument(row)).timeNs()) {
-                noteJudgements(ticks.instrument(row), timeNs, option -> timeNs < state.arrivals.settledNs(option), before);
+                    && timeNs
+                            > state.instruments
+                                    .latestTick(ticks.instrument(row))
+                                    .timeNs()) {
+                noteJudgements(
+                        ticks.instrument(row), timeNs, option -> timeNs < state.arrivals.settledNs(option), before);
             }
         }
         take.run();
@@ -74,8 +78,11 @@ public record Lapses(Sections state, Effects effects) {
     private void noteJudgements(int underlying, long timeNs, IntPredicate chosen, Map<Integer, Boolean> judgements) {
         if (state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE) && state.instruments.isListed(underlying)) {
             state.instruments.forEachOptionOn(underlying, option -> {
-                if (state.adjustments.isSettled(option) && chosen.test(option) && mayBeItsClose(option, underlying, timeNs)) {
-                    judgements.put(option, isDoubtful(option, settlementOf(option).price()));
+                if (state.adjustments.isSettled(option)
+                        && chosen.test(option)
+                        && mayBeItsClose(option, underlying, timeNs)) {
+                    judgements.put(
+                            option, isDoubtful(option, settlementOf(option).price()));
                 }
             });
         }

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.Decimals;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -9,6 +8,7 @@ import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;

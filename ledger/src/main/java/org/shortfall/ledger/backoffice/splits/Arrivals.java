@@ -1,10 +1,10 @@
 package org.shortfall.ledger.backoffice.splits;
 
-import org.shortfall.ledger.actions.Quote;
 import java.time.LocalDate;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;

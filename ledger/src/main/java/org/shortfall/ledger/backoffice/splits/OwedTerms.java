@@ -123,12 +123,7 @@ public final class OwedTerms implements Section {
                 state.gapsInTerms.add(option, actionsNs(option).first(), effectiveNs);
             }
             owed.byActionNs.remove(actionNs == null ? UNDATED : actionNs);
-            StoredReason other = owed.byActionNs.remove(NO_ACTION);
-            if (other != null && other.detail().wording() == Wording.ADJUSTMENT_OVERTAKEN) {
-                // Its terms have been wrong since the two crossed, and this row puts them right only from its own time.
-                long firstNs = state.adjustments.of(option).conversions().getFirst().effectiveNs();
-                state.gapsInTerms.add(option, firstNs, effectiveNs);
-            }
+            owed.byActionNs.remove(NO_ACTION);
         }
         if (owed == null || owed.byActionNs.isEmpty()) {
             end(option);

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.splits;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.Effects;
@@ -248,12 +248,14 @@ public final class SplitCalendar implements Section {
         long frozenNs = nowNs;
         int inEffectCount = inEffect.size();
         int standingCount = inEffectCount + toCome.size();
-        List<Split> splits = Stream.of(inEffect, toCome, withdrawn).flatMap(List::stream).toList();
+        List<Split> splits =
+                Stream.of(inEffect, toCome, withdrawn).flatMap(List::stream).toList();
         return new Items(1 + splits.size(), (out, index) -> {
             if (index == 0) {
                 out.u8(TIME).i64(frozenNs);
             } else {
-                out.u8(index <= inEffectCount ? IN_EFFECT : index <= standingCount ? TO_COME : WITHDRAWN).bytes(Smile.encode(splits.get(index - 1)));
+                out.u8(index <= inEffectCount ? IN_EFFECT : index <= standingCount ? TO_COME : WITHDRAWN)
+                        .bytes(Smile.encode(splits.get(index - 1)));
             }
         });
     }

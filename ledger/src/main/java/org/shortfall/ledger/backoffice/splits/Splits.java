@@ -1,8 +1,5 @@
 package org.shortfall.ledger.backoffice.splits;
 
-import org.shortfall.model.Reason;
-import org.shortfall.ledger.backoffice.payouts.Dividends;
-import org.shortfall.ledger.backoffice.bookings.Need;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +13,8 @@ import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.payouts.Dividends;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -80,7 +79,9 @@ public final class Splits {
             return Verdict.CONFLICT;
         }
         int stock = state.names.instruments().id(split.instrument());
-        Split withdrawn = split.effectiveNs() > calendar.bodyNs() ? withdrawnBy(split, calendar.of(stock).toCome()) : null;
+        Split withdrawn = split.effectiveNs() > calendar.bodyNs()
+                ? withdrawnBy(split, calendar.of(stock).toCome())
+                : null;
         String refusal = withdrawn == null ? refusal(split, stock) : null;
         if (state.versions.has(RuleChange.STOCK_MERGERS)
                 && stock == state.names.instruments().id(sent.instrument())
@@ -381,20 +382,15 @@ public final class Splits {
                     .filter(instruments::isOption)
                     .forEach(option -> converter.doubt(option, Phrase.of(Wording.TERMS_MAY_HAVE_SPLIT)));
         }
-        adjustedFirst.stream().forEach(id -> doubtOvertaken(id, split.effectiveNs()));
+        adjustedFirst.stream().forEach(this::doubtOvertaken);
         calendar.tookEffect(split);
     }
 
-    /** The split has been put after the option's adjustment, so it has converted a price from between the two. New terms don't mend that. */
-    private void doubtOvertaken(int option, long effectiveNs) {
-        Phrase why = Phrase.of(Wording.ADJUSTMENT_OVERTAKEN);
-        state.unadjusted.doubt(option, why);
-        SplitHistory history = adjustments.of(option).splits();
-        if (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
-                && history != null
-                && history.isCarried()
-                && instruments.latestTick(option).timeNs() >= effectiveNs) {
-            state.doubts.raiseOnInstrument(option, Reason.Cause.UNDATED_PRICE, why);
+    /** The split has been put after the option's adjustment. New terms don't mend the prices and deliveries that this misplaces. */
+    private void doubtOvertaken(int option) {
+        state.unadjusted.doubt(option, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN));
+        if (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
+            converter.doubt(option, Phrase.of(Wording.LATER_SPLIT_FIRST));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.model.CashMovement.Purpose;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -22,6 +21,7 @@ import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
@@ -74,7 +74,12 @@ public final class DatedPostings implements Section {
         }
     }
 
-    public record Paid(int account, int currency, BigDecimal amount, long timeNs, @Nullable Purpose purpose) implements Posting {
+    public record Paid(
+            int account,
+            int currency,
+            BigDecimal amount,
+            long timeNs,
+            @Nullable Purpose purpose) implements Posting {
         @Override
         public boolean isAfter(long cutOffNs) {
             return timeNs > cutOffNs;

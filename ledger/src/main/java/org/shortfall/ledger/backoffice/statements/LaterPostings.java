@@ -1,18 +1,17 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.model.CashMovement;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Collections;
-import java.util.stream.IntStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
@@ -33,6 +32,7 @@ import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -123,7 +123,9 @@ public final class LaterPostings implements PostingSink {
             case Traded trade -> add(trade);
             case Amended amended -> {
                 add(amended.trade());
-                amendedNs.computeIfAbsent(amended.account(), _ -> new HashSet<>()).add(amended.timeNs());
+                amendedNs
+                        .computeIfAbsent(amended.account(), _ -> new HashSet<>())
+                        .add(amended.timeNs());
                 if (hasHadActionSince(amended.trade())) {
                     inexact.set(amended.account());
                 }
@@ -176,12 +178,13 @@ public final class LaterPostings implements PostingSink {
 
     /** A statement then has a fraction, a multiplier or an unpaid dividend that depends on whether it allows for an amendment. */
     private boolean hasHadActionSince(Traded trade) {
-        return IntStream.of(trade.instrument(), names.survivor(trade.instrument())).anyMatch(id -> {
-            SplitHistory splits = adjustmentOf(id).splits();
-            PaidDividends paid = dividends.get(id);
-            return (splits != null && splits.eraAt(trade.timeNs()) != splits.presentEra())
-                    || (paid != null && paid.totals().latestNs() > trade.timeNs());
-        });
+        return IntStream.of(trade.instrument(), names.survivor(trade.instrument()))
+                .anyMatch(id -> {
+                    SplitHistory splits = adjustmentOf(id).splits();
+                    PaidDividends paid = dividends.get(id);
+                    return (splits != null && splits.eraAt(trade.timeNs()) != splits.presentEra())
+                            || (paid != null && paid.totals().latestNs() > trade.timeNs());
+                });
     }
 
     /** Whether the stock has bought or been bought since the cut-off. */
@@ -192,7 +195,8 @@ public final class LaterPostings implements PostingSink {
     /** Whether a merger, a change of terms or an amendment with charges or across an action may have left a difference in what {@link #undo} made of the account. */
     public boolean isInexact(int account) {
         return inexact.get(account)
-                || !Collections.disjoint(amendedNs.getOrDefault(account, Set.of()), feesNs.getOrDefault(account, Set.of()));
+                || !Collections.disjoint(
+                        amendedNs.getOrDefault(account, Set.of()), feesNs.getOrDefault(account, Set.of()));
     }
 
     /** The account's later busts and corrections, as a statement that knew of them would count them. */

@@ -13,7 +13,6 @@ import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
-import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Reason;
 
@@ -57,7 +56,8 @@ public record PossiblePayments(Sections state, Effects effects) {
 
     /** Follows each bust and correction that is booked. */
     public void amended(Amended amended) {
-        if (state.history.isKept() && state.dividends.anyPaidAfter(amended.trade().timeNs())) {
+        if (state.history.isKept()
+                && state.dividends.anyPaidAfter(amended.trade().timeNs())) {
             doubtIfChanged(amended, paymentsOf(amended.account()));
         }
     }
@@ -77,7 +77,9 @@ public record PossiblePayments(Sections state, Effects effects) {
     }
 
     private void ask(Payment cash, Map<Integer, String> payers) {
-        effects.toAccount(cash.account(), new AccountEffect.MayPayDividend(cash, Reason.Cause.DIVIDEND_TWICE, payers, state.progress.position()));
+        effects.toAccount(
+                cash.account(),
+                new AccountEffect.MayPayDividend(cash, Reason.Cause.DIVIDEND_TWICE, payers, state.progress.position()));
     }
 
     private void doubtIfChanged(Amended amended, List<Payment> payments) {

@@ -1,26 +1,20 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
-import org.shortfall.ledger.effects.Payment;
-import org.shortfall.model.CashMovement;
-import org.shortfall.model.StatementAdjustment.OfCash;
-import org.shortfall.model.StatementAdjustment;
-import org.shortfall.ledger.names.InstrumentNames;
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
@@ -28,13 +22,18 @@ import org.shortfall.ledger.effects.BookEffect.LackedDividend;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.Payment;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.LotHistory;
 import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.model.Accrual;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
 
 /**
  * Splits and dividends that may also be in an opening or a statement. This chooses the accounts whose past leaves
@@ -74,7 +73,10 @@ public record StatedActions(Sections state, Effects effects) {
                 .stream()
                         .filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
                         .filter(fill -> state.history.of(fill.account()).openedNs() < exTimeNs)
-                        .forEach(fill -> note(fill.account(), Reason.Cause.DIVIDEND_ON_STATED_SHARES, new Accrual(exTimeNs, instrument)));
+                        .forEach(fill -> note(
+                                fill.account(),
+                                Reason.Cause.DIVIDEND_ON_STATED_SHARES,
+                                new Accrual(exTimeNs, instrument)));
     }
 
     /** For a dividend that comes after some statements that cover it, or null if no account has had one. */
@@ -193,7 +195,12 @@ public record StatedActions(Sections state, Effects effects) {
         if (included != null && included.cutOffNs() >= cash.timeNs()) {
             note(account, Reason.Cause.DIVIDEND_IN_BREAK, included.first());
         }
-        Payment opposite = new Payment(account, currency, cash.amount().negate(), state.cutOffs.of(account).cashNs(), false);
+        Payment opposite = new Payment(
+                account,
+                currency,
+                cash.amount().negate(),
+                state.cutOffs.of(account).cashNs(),
+                false);
         effects.toAccount(
                 account,
                 new AccountEffect.MayPayDividend(
@@ -234,12 +241,17 @@ public record StatedActions(Sections state, Effects effects) {
         for (OfCash line : state.history.isKept() ? adjustment.cash() : List.<OfCash>of()) {
             int currency = state.instruments.currencyId(line.currency());
             List<CashBreak> alike = shown.cashBreaks().stream()
-                    .filter(earlier -> earlier.cutOffNs() == shown.checkedNs() && earlier.isLike(currency, line.change()))
+                    .filter(earlier ->
+                            earlier.cutOffNs() == shown.checkedNs() && earlier.isLike(currency, line.change()))
                     .toList();
             alike.forEach(earlier -> effects.toAccount(account, new AccountEffect.BreakExplained(earlier.position())));
             List<Accrual> included = paid.stream()
                     .filter(accrual -> state.instruments.isListed(accrual.instrument())
-                            && state.instruments.get(accrual.instrument()).terms().currency() == currency)
+                            && state.instruments
+                                            .get(accrual.instrument())
+                                            .terms()
+                                            .currency()
+                                    == currency)
                     .toList();
             // A custodian rounds each dividend to the cent.
             if (alike.isEmpty() && line.change().abs().compareTo(BigDecimal.valueOf(included.size() + 1, 2)) > 0) {

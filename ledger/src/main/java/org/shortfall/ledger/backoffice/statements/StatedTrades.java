@@ -1,12 +1,12 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;

@@ -1,17 +1,17 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.model.Accrual;
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.RuleChange;
@@ -43,7 +43,10 @@ public final class StatementHistory {
         boolean isLike(int otherCurrency, BigDecimal other) {
             return currency == otherCurrency
                     && amount.signum() == other.signum()
-                    && amount.abs().max(other.abs()).compareTo(amount.abs().min(other.abs()).multiply(MOST_DAYS)) <= 0;
+                    && amount.abs()
+                                    .max(other.abs())
+                                    .compareTo(amount.abs().min(other.abs()).multiply(MOST_DAYS))
+                            <= 0;
         }
     }
 
@@ -68,7 +71,7 @@ public final class StatementHistory {
             long amendedNs,
             long foreignNs,
             long checkedNs,
-@Nullable Included included) {
+            @Nullable Included included) {
         public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null);
 
         private void write(ByteWriter out) {
@@ -76,7 +79,7 @@ public final class StatementHistory {
             cashBreaks.forEach(each -> out.varint(each.cutOffNs)
                     .signed(each.currency)
                     .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray())
-.varint(each.position));
+                    .varint(each.position));
             out.varint(amendedNs).varint(foreignNs).varint(checkedNs).bool(included != null);
             if (included != null) {
                 out.varint(included.cutOffNs).varint(included.first.exTimeNs()).varint(included.first.instrument());
@@ -91,7 +94,8 @@ public final class StatementHistory {
                     Stream.generate(() -> new CashBreak(
                                     in.varint(),
                                     (int) in.signed(),
-                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES), in.varint()))
+                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
+                                    in.varint()))
                             .limit(in.varint())
                             .toList(),
                     in.varint(),
@@ -149,8 +153,20 @@ public final class StatementHistory {
         Closed closed = state.cutOffs.of(account);
         long checkedNs = cutOff.timeNs() <= closed.tradesNs() || closed.halfAdjusted()
                 ? old.checkedNs
-                : closed.tradesNs() != 0 ? closed.tradesNs() : hasBegun ? state.undated.loadedNs(account) : cutOff.timeNs();
-        put(account, new Shown(openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, old.foreignNs, checkedNs, old.included));
+                : closed.tradesNs() != 0
+                        ? closed.tradesNs()
+                        : hasBegun ? state.undated.loadedNs(account) : cutOff.timeNs();
+        put(
+                account,
+                new Shown(
+                        openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        old.cashBreaks,
+                        old.amendedNs,
+                        old.foreignNs,
+                        checkedNs,
+                        old.included));
     }
 
     void booked(int account, StatementAdjustment adjustment) {
@@ -160,8 +176,11 @@ public final class StatementHistory {
         List<CashBreak> cash = new ArrayList<>(old.cashBreaks);
         adjustment.cash().stream()
                 .filter(line -> line.change().signum() != 0)
-                .forEach(line -> cash.add(
-                        new CashBreak(cutOffNs, state.instruments.currencyId(line.currency()), line.change(), state.progress.position())));
+                .forEach(line -> cash.add(new CashBreak(
+                        cutOffNs,
+                        state.instruments.currencyId(line.currency()),
+                        line.change(),
+                        state.progress.position())));
         while (cash.size() > MOST_CASH_BREAKS) {
             cash.removeFirst();
             cash.set(0, CashBreak.unknown(cash.getFirst().cutOffNs));
@@ -175,24 +194,55 @@ public final class StatementHistory {
                         adjustment.hasBreaks() || !adjustment.last() ? cutOffNs : old.brokenNs,
                         List.copyOf(cash),
                         old.amendedNs,
-                        old.foreignNs, old.checkedNs,
-paid == null ? old.included : new Included(cutOffNs, paid.getFirst())));
+                        old.foreignNs,
+                        old.checkedNs,
+                        paid == null ? old.included : new Included(cutOffNs, paid.getFirst())));
     }
 
     /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
     void hadUnbookedTrade(int account) {
         Shown old = of(account);
         long cutOffNs = state.cutOffs.of(account).tradesNs();
-        put(account, new Shown(old.openedNs, old.isReconciled, cutOffNs, old.cashBreaks, old.amendedNs, old.foreignNs, old.checkedNs, old.included));
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        cutOffNs,
+                        old.cashBreaks,
+                        old.amendedNs,
+                        old.foreignNs,
+                        old.checkedNs,
+                        old.included));
     }
 
     void setAmended(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, timeNs, old.foreignNs, old.checkedNs, old.included));
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        old.cashBreaks,
+                        timeNs,
+                        old.foreignNs,
+                        old.checkedNs,
+                        old.included));
     }
 
     public void openedForeignBalance(int account, long timeNs) {
         Shown old = of(account);
-        put(account, new Shown(old.openedNs, old.isReconciled, old.brokenNs, old.cashBreaks, old.amendedNs, timeNs, old.checkedNs, old.included));
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        old.cashBreaks,
+                        old.amendedNs,
+                        timeNs,
+                        old.checkedNs,
+                        old.included));
     }
 }

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.model.CashMovement;
 import java.util.List;
 import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -20,6 +19,7 @@ import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
@@ -83,7 +83,8 @@ public final class Statements {
         state.undated.stated(account, cutOff);
         long cashNs = cutOff.withCash() ? Math.max(timeNs, old.cashNs()) : old.cashNs();
         if (timeNs <= old.tradesNs() && cashNs == old.cashNs()) {
-            // Another statement of this cut-off follows. It may send no adjustment, and must still void an earlier one's.
+            // Another statement of this cut-off follows. It may send no adjustment, and must still void an earlier
+            // one's.
             if (timeNs == old.tradesNs() && !cutOff.opening() && state.history.isKept()) {
                 state.cutOffs.pastChanged(account, state.progress.position());
             }
@@ -123,8 +124,9 @@ public final class Statements {
                 && state.suspense.isHeldByCutOff(waiting)) {
             int option = state.names.instruments().idAt(delivery.option(), delivery.timeNs());
             if (state.instruments.isListed(option) && state.instruments.isOption(option)) {
-                new StatedTrades(state).dismissing(
-                        account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
+                new StatedTrades(state)
+                        .dismissing(
+                                account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
             }
         }
         Verdict verdict = others.apply(dismissal);
