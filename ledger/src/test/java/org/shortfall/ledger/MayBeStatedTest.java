@@ -113,7 +113,7 @@ class MayBeStatedTest {
 
     @Test
     void onePaymentMayBeOfSeveralDividends() {
-        for (int day = 1; day <= 8; day++) {
+        for (long day = 1; day <= 8; day++) {
             desk.send(new Dividend("d", day, "X", ONE / 20, day * 24 * HOUR));
         }
         desk.send(cash(1, 15, "USD", 300 * HOUR));
@@ -451,8 +451,8 @@ class MayBeStatedTest {
     @CsvSource({"apaf, true", "apfa, true", "paf, true", "apfd, false", "apdf, false"})
     void onlyThePositionsOwnFileGivesThemACutOff(String steps, boolean flagged) {
         OpeningPosition held = new OpeningPosition("B", "", "Y", 100);
-        for (char step : steps.toCharArray()) {
-            switch (step) {
+        for (int step = 0; step < steps.length(); step++) {
+            switch (steps.charAt(step)) {
                 case 'a' -> desk.rig.apply(CutOff.ofOpening("B", HOUR, RowKind.ACCOUNTS), account("B", 5));
                 case 'p' -> desk.rig.apply(UnknownTime.ofPositions("B"), held);
                 case 'd' -> desk.rig.apply(CutOff.ofOpening("B", HOUR), held);

@@ -20,7 +20,7 @@ public record CashMovement(
         @Added long timeNs,
         @Added @Nullable Purpose purpose)
         implements Input.ForAccount {
-    /** The order is stored. */
+    /** The names are stored. */
     public enum Purpose {
         DEPOSIT,
         WITHDRAWAL,

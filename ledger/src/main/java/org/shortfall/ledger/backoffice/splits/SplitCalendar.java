@@ -171,9 +171,9 @@ public final class SplitCalendar implements Section {
     }
 
     /** Both keep their identities, so neither applies if it is sent again. */
-    void withdraw(Split split, Split withdrawal) {
-        removeToCome(split);
-        addWithdrawn(split);
+    void withdraw(Split original, Split withdrawal) {
+        removeToCome(original);
+        addWithdrawn(original);
         addWithdrawn(withdrawal);
     }
 

@@ -108,11 +108,11 @@ public final class Splits {
     }
 
     /** The options' adjustments for the split go with it, and trades that waited for it are booked. */
-    private Verdict withdraw(Split split, Split withdrawal, int stock) {
-        calendar.withdraw(split, withdrawal);
+    private Verdict withdraw(Split withdrawn, Split withdrawal, int stock) {
+        calendar.withdraw(withdrawn, withdrawal);
         family(stock).stream().forEach(id -> {
             state.unadjusted.of(id).stream()
-                    .filter(waiting -> waiting.effectiveNs() == split.effectiveNs())
+                    .filter(waiting -> waiting.effectiveNs() == withdrawn.effectiveNs())
                     .forEach(state.unadjusted::remove);
             state.met.add(Need.instrument(id));
         });

@@ -274,7 +274,7 @@ public final class DatedPostings implements Section {
                         .i64(trade.timeNs)
                         .i64(timeNs);
             case Paid paid ->
-                (paid.purpose == null ? out.u8(PAYMENT) : out.u8(STATED_PAYMENT).u8(paid.purpose.ordinal()))
+                (paid.purpose == null ? out.u8(PAYMENT) : out.u8(STATED_PAYMENT).string(paid.purpose.name()))
                         .varint(paid.account)
                         .signed(paid.currency)
                         .bytes(paid.amount
@@ -313,7 +313,7 @@ public final class DatedPostings implements Section {
     }
 
     private static Paid readPaid(int tag, ByteReader in) {
-        Purpose purpose = tag == STATED_PAYMENT ? Purpose.values()[in.u8()] : null;
+        Purpose purpose = tag == STATED_PAYMENT ? Purpose.valueOf(in.string()) : null;
         return new Paid(
                 (int) in.varint(),
                 (int) in.signed(),
