@@ -132,10 +132,7 @@ final class CsvOptions {
                 columns,
                 ClusterTime.nowNs(cluster),
                 name -> known.computeIfAbsent(name, _ -> mayBeAccount(name, cluster)),
-                new LazyDirectory(() -> cluster.query(1, new Query.Instruments(), Consistency.CONFIRMED)
-                                .join()
-                                .value()
-                                .directory())
+                new LazyDirectory(new ClusterInstruments(cluster)::directory)
                         .at(namesNs));
     }
 

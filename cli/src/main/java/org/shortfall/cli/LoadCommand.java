@@ -126,11 +126,11 @@ final class LoadCommand extends Subcommand {
         if (kind == RowKind.ACCOUNTS) {
             return List.of();
         }
-        Query<Catalogue> query =
-                source.toFile().length() <= SMALL_FILE_BYTES && !file.table().describesContracts()
-                        ? new Query.Terms(file.instrumentsNamed())
-                        : new Query.Instruments();
-        return cluster.query(1, query, Consistency.CONFIRMED).join().value().underEveryName();
+        ClusterInstruments instruments = new ClusterInstruments(cluster);
+        Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES && !file.table().describesContracts()
+                ? Optional.empty()
+                : instruments.all();
+        return all.orElseGet(() -> instruments.named(file.instrumentsNamed())).underEveryName();
     }
 
     private Upload send(ShortfallClient cluster, InputFile file, FileCheck check) {

@@ -1,5 +1,7 @@
 package org.shortfall.gateway;
 
+import org.shortfall.protocol.service.Query;
+import org.shortfall.client.Consistency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +79,16 @@ class ScopeTest {
     void aTokenThatNamesNoSourceClosesNone() throws Exception {
         post(issue("{'name':'any','roles':['fills']}"), "/v1/sources/some/close", "")
                 .isError(403, "source some");
+    }
+
+    @Test
+    void aTokenThatMayNotReadGetsTermsOnlyByName() throws Exception {
+        try (ShortfallClient client = open(issue("{'name':'blind','roles':['fills'],'sources':['blind']}"))) {
+            assertThatThrownBy(client.query(1, new Query.Instruments(), Consistency.CONFIRMED)::join)
+                    .hasMessageContaining("lacks the role read");
+            assertThat(client.query(1, new Query.Terms(List.of("ELM")), Consistency.CONFIRMED).join().value().instruments())
+                    .hasSize(1);
+        }
     }
 
     @Test

@@ -35,6 +35,7 @@ final class LaneDialer {
     private final NodeConfig peer;
     private final Address address;
     private final Tls tls;
+    private final PeerCertificates certificates;
     private final NetworkLoop loop;
     private final PeerLink link;
     private final boolean[] dialing;
@@ -46,12 +47,13 @@ final class LaneDialer {
     private long warnedNs = -WARNING_INTERVAL_NS;
     private boolean closed;
 
-    LaneDialer(ClusterConfig config, NodeConfig self, NodeConfig peer, Tls tls, NetworkLoop loop, PeerLink link) {
+    LaneDialer(ClusterConfig config, NodeConfig self, NodeConfig peer, Tls tls, PeerCertificates certificates, NetworkLoop loop, PeerLink link) {
         this.config = config;
         this.self = self;
         this.peer = peer;
         this.address = config.peerAddress(self.site(), peer);
         this.tls = tls;
+        this.certificates = certificates;
         this.loop = loop;
         this.link = link;
         dialing = new boolean[link.laneCount()];
@@ -122,7 +124,7 @@ final class LaneDialer {
         if (closed || !reply.equals(hello.reply(reply.session()))) {
             throw new ProtocolException(closed ? "this node is stopping" : "the answer does not match the greeting");
         }
-        if (!tls.vouchesFor(channel, peer)) {
+        if (!tls.vouchesFor(channel, peer, certificates)) {
             throw new ProtocolException("its certificate has been replaced");
         }
         dialing[hello.lane()] = false;

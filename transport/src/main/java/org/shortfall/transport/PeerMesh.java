@@ -45,6 +45,7 @@ public final class PeerMesh implements AutoCloseable {
     private final NodeConfig self;
     private final NetworkLoop loop;
     private final Tls accepting;
+    private final PeerCertificates certificates;
     private final Map<Integer, PeerLink> links = new TreeMap<>();
     private final List<LaneDialer> dialers = new ArrayList<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
@@ -56,6 +57,7 @@ public final class PeerMesh implements AutoCloseable {
         this.self = self;
         this.loop = loop;
         accepting = Tls.forPeerPort(folder, self);
+        certificates = new PeerCertificates(folder, self);
         Tls dialing = Tls.forDialingPeer(folder, self);
         for (NodeConfig peer : config.members(self.shard())) {
             int member = config.memberNumber(peer);
@@ -63,7 +65,7 @@ public final class PeerMesh implements AutoCloseable {
                 links.put(member, new PeerLink(member, peer, lossless, loop, listener));
             }
             if (member > config.memberNumber(self)) {
-                dialers.add(new LaneDialer(config, self, peer, dialing, loop, link(member)));
+                dialers.add(new LaneDialer(config, self, peer, dialing, certificates, loop, link(member)));
             }
         }
         port = Sockets.listen(
@@ -113,6 +115,7 @@ public final class PeerMesh implements AutoCloseable {
             dialers.forEach(LaneDialer::close);
             links.values().forEach(PeerLink::close);
         });
+        certificates.awaitSaved();
     }
 
     private PeerLink link(int member) {
@@ -149,7 +152,7 @@ public final class PeerMesh implements AutoCloseable {
             throw new ProtocolException("this is the peer port of " + self.name() + ", and the caller is not its peer");
         }
         NodeConfig claimed = config.members(self.shard()).get(hello.from());
-        if (!accepting.vouchesFor(channel, claimed)) {
+        if (!accepting.vouchesFor(channel, claimed, certificates)) {
             throw new ProtocolException(
                     "the caller's certificate is not that of " + claimed.name() + ", or has been replaced");
         }

@@ -56,9 +56,6 @@ public final class Tls {
     /** When the certificates in this host's folder were made, which is when its authority's was. */
     private final Instant renewed;
 
-    /** The peers that have shown a certificate of that renewal, or a later one. */
-    private final Set<String> renewedPeers = ConcurrentHashMap.newKeySet();
-
     private Tls(@Nullable SslContext context, Instant renewed) {
         this.context = context;
         this.renewed = renewed;
@@ -154,18 +151,12 @@ public final class Tls {
     }
 
     /** Whether the other end's certificate was issued to the node that it claims to be, and that node has shown no renewed one. */
-    boolean vouchesFor(Channel channel, NodeConfig claimed) {
-        if (context == null) {
-            return true;
-        } else if (certificateOf(channel)
-                .filter(shown -> shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
-                .isEmpty()) {
-            return false;
-        } else if (credentialOf(channel) == Connection.Credential.PRESENT) {
-            renewedPeers.add(claimed.name());
-            return true;
-        }
-        return !renewedPeers.contains(claimed.name());
+    boolean vouchesFor(Channel channel, NodeConfig claimed, PeerCertificates seen) {
+        return context == null
+                || certificateOf(channel)
+                        .filter(shown -> shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
+                        .filter(shown -> seen.admits(claimed.name(), shown.getNotBefore().toInstant(), renewed))
+                        .isPresent();
     }
 
     /** The cluster's authority issues certificates only to its nodes. */

@@ -202,6 +202,24 @@ class PeerMeshTest {
     }
 
     @Test
+    void aNodeThatRestartsWhileAPeerIsDownStillRefusesItsReplacedCertificate() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        NodeConfig a1 = folder.config().node("a1");
+        ClusterFolder old = OldCertificates.renew(folder, temp.resolve("old"));
+        Member before = new Member(folder, "c1", true);
+        Hello hello = new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0);
+        assertThat(answer(folder, a1, hello)).isEqualTo("admitted");
+        before.mesh.close();
+        before.loop.close();
+        members.remove(before);
+
+        new Member(folder, "c1", true);
+
+        assertThat(answer(old, a1, hello)).contains("has been replaced");
+        assertThat(answer(folder, a1, hello)).isEqualTo("admitted");
+    }
+
+    @Test
     void aNodeThatIsDialledCannotGoBackToItsReplacedCertificate() throws Exception {
         ClusterFolder folder = create("cluster", true);
         ClusterFolder old = OldCertificates.renew(folder, temp.resolve("old"));

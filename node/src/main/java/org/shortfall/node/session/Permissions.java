@@ -34,9 +34,8 @@ record Permissions(Supplier<Grant> grant) {
         if (request instanceof Request.Ask ask && ask.query() instanceof Query.Propagation) {
             return failure(held.refusal());
         }
-        // Whoever sends fills or prices checks them against the instruments first.
-        if (request instanceof Request.Ask ask
-                && (ask.query() instanceof Query.Instruments || ask.query() instanceof Query.Terms)) {
+        // Whoever sends fills or prices checks them against the terms of the instruments that they name.
+        if (request instanceof Request.Ask ask && ask.query() instanceof Query.Terms) {
             return failure(held.refusal());
         }
         for (Role role : neededFor(request)) {
