@@ -163,11 +163,6 @@ class Cluster:
         assert code == 200, (kind, code, reply)
         return reply
 
-    def issue(self, name, *roles):
-        code, reply = self.call("/v1/tokens", dict(name=name, roles=roles))
-        assert code in (200, 201), reply
-        return reply["secret"]
-
     def cli(self, *args, token=None, timeout=60):
         env = dict(
             os.environ,

@@ -38,7 +38,9 @@ record ClusterInstruments(ShortfallClient cluster) {
         Map<String, Directory> asked = new ConcurrentHashMap<>();
         return all().<Directory>map(Catalogue::directory)
                 .orElseGet(() -> new ByName(
-                        name -> asked.computeIfAbsent(name, _ -> named(List.of(name)).directory()), Long.MAX_VALUE));
+                        name -> asked.computeIfAbsent(
+                                name, _ -> named(List.of(name)).directory()),
+                        Long.MAX_VALUE));
     }
 
     private Catalogue ask(Query<Catalogue> query) {
@@ -53,7 +55,8 @@ record ClusterInstruments(ShortfallClient cluster) {
 
         @Override
         public List<Instrument> contracts(long strike) {
-            throw new InvalidInputException("a contract that is described, and not named, can be found only with a token that has the role read");
+            throw new InvalidInputException(
+                    "a contract that is described, and not named, can be found only with a token that has the role read");
         }
 
         @Override

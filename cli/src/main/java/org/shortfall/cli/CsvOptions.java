@@ -27,7 +27,6 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.Layout;
-import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Option;
 
 /** How a command reads its CSV files. */
@@ -132,8 +131,7 @@ final class CsvOptions {
                 columns,
                 ClusterTime.nowNs(cluster),
                 name -> known.computeIfAbsent(name, _ -> mayBeAccount(name, cluster)),
-                new LazyDirectory(new ClusterInstruments(cluster)::directory)
-                        .at(namesNs));
+                new LazyDirectory(new ClusterInstruments(cluster)::directory).at(namesNs));
     }
 
     /** A token that may not read can load only rows that have a source and a number, as no trailer has. */

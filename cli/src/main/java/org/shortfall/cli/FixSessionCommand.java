@@ -59,6 +59,7 @@ final class FixSessionCommand extends Subcommand {
             table.add(node.name(), node.host(), node.fixPort());
         }
         table.print(out());
-        out().println("Its password, in tag 554 or 96, is an API token: shortfall token issue NAME --roles fills");
+        out().println(
+                        "Its password, in tag 554 or 96, is an API token: shortfall token issue NAME --roles fills --sources SOURCE");
     }
 }

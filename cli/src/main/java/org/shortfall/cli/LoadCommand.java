@@ -39,7 +39,6 @@ import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Catalogue;
-import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -127,9 +126,10 @@ final class LoadCommand extends Subcommand {
             return List.of();
         }
         ClusterInstruments instruments = new ClusterInstruments(cluster);
-        Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES && !file.table().describesContracts()
-                ? Optional.empty()
-                : instruments.all();
+        Optional<Catalogue> all =
+                source.toFile().length() <= SMALL_FILE_BYTES && !file.table().describesContracts()
+                        ? Optional.empty()
+                        : instruments.all();
         return all.orElseGet(() -> instruments.named(file.instrumentsNamed())).underEveryName();
     }
 

@@ -56,10 +56,15 @@ final class TokenCommand {
                 names = "--sources",
                 split = ",",
                 paramLabel = "SOURCE",
-                description = "The only sources that it may use and close. 'venue-*' names all that start so.")
+                description =
+                        "The only sources that it may use and close; fills needs them. 'venue-*' names all that start so.")
         private List<String> sources = new ArrayList<>();
 
-        @Option(names = "--feeds", split = ",", paramLabel = "FEED", description = "The only feeds that it may price.")
+        @Option(
+                names = "--feeds",
+                split = ",",
+                paramLabel = "FEED",
+                description = "The only feeds that it may price; prices needs them.")
         private List<String> feeds = new ArrayList<>();
 
         @Override
@@ -99,7 +104,7 @@ final class TokenCommand {
         }
 
         private static String describe(List<String> names) {
-            return names.isEmpty() ? "not named" : String.join(",", names);
+            return names.isEmpty() ? "none" : String.join(",", names);
         }
     }
 

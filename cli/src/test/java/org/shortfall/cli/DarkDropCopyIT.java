@@ -113,7 +113,8 @@ class DarkDropCopyIT {
                 "--column=account=Acct",
                 "--column=instrument=Symbol",
                 "--column=quantity=Qty");
-        token = cluster.output("token", "issue", "venue", "--roles", "fills").strip();
+        token = cluster.output("token", "issue", "venue", "--roles", "fills", "--sources", "*")
+                .strip();
         for (String name : UpCluster.SITES) {
             sites.add(closedAtTheEnd(new DaySite(wan.folder(), name)));
         }

@@ -121,7 +121,8 @@ class DayIT {
         cluster.output("load", "accounts", FILES.resolve("accounts.csv"));
         cluster.output(
                 onBrokersFile("load", "positions", FILES.resolve("friday-positions.csv"), "--column=book=Strategy"));
-        token = cluster.output("token", "issue", "venues", "--roles", "fills").strip();
+        token = cluster.output("token", "issue", "venues", "--roles", "fills", "--sources", "*")
+                .strip();
         for (String name : UpCluster.SITES) {
             sites.add(closedAtTheEnd(new DaySite(wan.folder(), name)));
             stockCopies.put(sites.getLast(), closedAtTheEnd(new Counterparty(wan.folder(), name + 1, STOCKS, token)));

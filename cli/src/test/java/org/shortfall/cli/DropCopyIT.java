@@ -61,7 +61,8 @@ class DropCopyIT {
         nodes.up();
         nodes.load("instruments", "instrument,kind,price\nACME,stock,50");
         nodes.load("accounts", "account\nKILLED\nTWICE\nFILES\nDIALLED");
-        token = nodes.output("token", "issue", "venue", "--roles", "fills").strip();
+        token = nodes.output("token", "issue", "venue", "--roles", "fills", "--sources", "*")
+                .strip();
     }
 
     @AfterAll

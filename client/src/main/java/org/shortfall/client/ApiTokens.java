@@ -32,7 +32,7 @@ public record ApiTokens(ShortfallClient client) {
         }
     }
 
-    /** Completes once every node that answers admits the token. */
+    /** Completes once every node that answers admits the token. The roles {@code fills} and {@code prices} need a scope. */
     public CompletableFuture<Issued> issue(String name, Set<Role> roles) {
         return issue(name, roles, Scope.UNNAMED);
     }
@@ -43,10 +43,7 @@ public record ApiTokens(ShortfallClient client) {
             throw new InvalidInputException(
                     "names that start with " + RevokeToken.ADMIN_TOKEN + " are the cluster's own");
         }
-        if (roles.contains(Role.ADMIN) && !scope.equals(Scope.UNNAMED)) {
-            throw new InvalidInputException(
-                    "the role admin may touch every source and feed, so its token can't name any");
-        }
+        scope.requireSuits(roles);
         String secret = IssueToken.newSecret();
         return client.submit(new IssueToken(name, IssueToken.hashOf(secret), roles, scope))
                 .thenAccept(ApiTokens::requireNotRefused)

@@ -178,7 +178,9 @@ class DropCopyTest {
     void revokingTheTokenEndsItsSession() throws Exception {
         Messages buy = cluster.buyer(REVOKED, "revoked");
         ApiTokens tokens = new ApiTokens(cluster.client);
-        String token = tokens.issue("venue", Set.of(Role.FILLS)).join().secret();
+        String token = tokens.issue("venue", Set.of(Role.FILLS), Scope.EVERYTHING)
+                .join()
+                .secret();
         try (Counterparty venue = Counterparty.logOn(cluster.folder, "a1", REVOKED, token)) {
             venue.send(buy.fill("1", 1, "49"));
             venue.awaitSaved();

@@ -1,7 +1,5 @@
 package org.shortfall.gateway;
 
-import org.shortfall.protocol.service.Query;
-import org.shortfall.client.Consistency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Decimals;
@@ -25,6 +24,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.service.Query;
 
 @Timeout(120)
 class ScopeTest {
@@ -76,9 +76,12 @@ class ScopeTest {
     }
 
     @Test
-    void aTokenThatNamesNoSourceClosesNone() throws Exception {
-        post(issue("{'name':'any','roles':['fills']}"), "/v1/sources/some/close", "")
-                .isError(403, "source some");
+    void aNewTokenMustNameWhatItMayWrite() throws Exception {
+        cluster.post("a1", "/v1/tokens", "{'name':'any','roles':['fills']}").isError(400, "name its sources");
+        cluster.post("a1", "/v1/tokens", "{'name':'any','roles':['fills','prices'],'sources':['a']}")
+                .isError(400, "name its feeds");
+        post(issue("{'name':'any','roles':['fills'],'sources':['*']}"), "/v1/sources/some/close", "")
+                .ok();
     }
 
     @Test
@@ -86,7 +89,10 @@ class ScopeTest {
         try (ShortfallClient client = open(issue("{'name':'blind','roles':['fills'],'sources':['blind']}"))) {
             assertThatThrownBy(client.query(1, new Query.Instruments(), Consistency.CONFIRMED)::join)
                     .hasMessageContaining("lacks the role read");
-            assertThat(client.query(1, new Query.Terms(List.of("ELM")), Consistency.CONFIRMED).join().value().instruments())
+            assertThat(client.query(1, new Query.Terms(List.of("ELM")), Consistency.CONFIRMED)
+                            .join()
+                            .value()
+                            .instruments())
                     .hasSize(1);
         }
     }
@@ -122,7 +128,7 @@ class ScopeTest {
     @Test
     void aFeedIsAskedForAnImageWhenItIsGivenAnInstrumentWhoseTickWasPassedOver() throws Exception {
         cluster.save("/v1/instruments", "[{'instrument':'ASH','kind':'stock','price':'100','feed':'manual'}]");
-        String secret = issue("{'name':'spare','roles':['prices']}");
+        String secret = issue("{'name':'spare','roles':['prices'],'feeds':['spare']}");
         post(secret, "/v1/prices", message("spare", 1, "ASH", 80)).ok();
         post(secret, "/v1/prices", message("spare", 2, "ASH", 81)).ok();
         cluster.save("/v1/instruments", "[{'instrument':'ASH','feed':'spare'}]");

@@ -25,7 +25,7 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
 
     /** If not, no trade needs to be looked at. */
     public boolean isBoundToSources() {
-        return !scope.sources().isEmpty() && !scope.sources().contains("*");
+        return !scope.sources().contains("*");
     }
 
     public Grant.@Nullable Refusal refusalOf(List<? extends Input> inputs) {
@@ -38,7 +38,7 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
 
     private Grant.@Nullable Refusal refusalOf(Input input) {
         return switch (input) {
-            case CloseSource close -> scope.namesSource(close.source()) ? null : lacks("source", close.source());
+            case CloseSource close -> refusalOfSource(close.source());
             case Amendment amendment -> {
                 Grant.Refusal own = refusalOfSource(amendment.id().source());
                 yield own != null ? own : refusalOfSource(amendment.target().source());
@@ -66,11 +66,11 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
     }
 
     public Grant.@Nullable Refusal refusalOfSource(String source) {
-        return scope.sources().isEmpty() || scope.namesSource(source) ? null : lacks("source", source);
+        return scope.namesSource(source) ? null : lacks("source", source);
     }
 
     public Grant.@Nullable Refusal refusalOfFeed(String feed) {
-        return scope.feeds().isEmpty() || scope.namesFeed(feed) ? null : lacks("feed", feed);
+        return scope.namesFeed(feed) ? null : lacks("feed", feed);
     }
 
     /** The input with the token's name after that of its operator, if it has one. An operator's name is only the sender's word. */

@@ -1,10 +1,10 @@
 package org.shortfall.model;
 
 import java.util.List;
+import java.util.Set;
 
 /**
- * The sources and the feeds that an API token may touch. A name that ends in {@code *} stands for all that start so. A token that
- * names none may use any, but it closes no source, and a feed of its prices only that feed's instruments.
+ * The sources and the feeds that an API token may touch. A name that ends in {@code *} stands for all that start so.
  */
 public record Scope(List<String> sources, List<String> feeds) {
     public static final Scope UNNAMED = new Scope(List.of(), List.of());
@@ -18,6 +18,26 @@ public record Scope(List<String> sources, List<String> feeds) {
         sources = sources.stream().map(name -> Limits.name("source", name)).toList();
         feeds = feeds.stream().map(name -> Limits.name("feed", name)).toList();
         Limits.whole("the number of a token's sources and feeds", sources.size() + feeds.size(), 0, MOST_NAMES);
+    }
+
+    /** Checks the scope of a new token. Nothing is open to it that its issuer has not named. */
+    public void requireSuits(Set<Role> roles) {
+        if (roles.contains(Role.ADMIN)) {
+            if (!equals(UNNAMED)) {
+                throw new InvalidInputException(
+                        "the role admin may touch every source and feed, so its token can't name any");
+            }
+        } else if (roles.contains(Role.FILLS) && sources.isEmpty()) {
+            throw unnamed(Role.FILLS, "sources");
+        } else if (roles.contains(Role.PRICES) && feeds.isEmpty()) {
+            throw unnamed(Role.PRICES, "feeds");
+        }
+    }
+
+    private static InvalidInputException unnamed(Role role, String what) {
+        return new InvalidInputException(
+                "a token with the role %s must name its %s: give --%2$s, or the field '%2$s'. The name '*' stands for all"
+                        .formatted(role.label(), what));
     }
 
     boolean namesSource(String source) {

@@ -47,7 +47,14 @@ final class LaneDialer {
     private long warnedNs = -WARNING_INTERVAL_NS;
     private boolean closed;
 
-    LaneDialer(ClusterConfig config, NodeConfig self, NodeConfig peer, Tls tls, PeerCertificates certificates, NetworkLoop loop, PeerLink link) {
+    LaneDialer(
+            ClusterConfig config,
+            NodeConfig self,
+            NodeConfig peer,
+            Tls tls,
+            PeerCertificates certificates,
+            NetworkLoop loop,
+            PeerLink link) {
         this.config = config;
         this.self = self;
         this.peer = peer;

@@ -1,6 +1,5 @@
 package org.shortfall.transport;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -10,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.shortfall.cluster.ClusterFolder;
@@ -38,7 +38,10 @@ final class PeerCertificates {
         } catch (NoSuchFileException _) {
             LOG.debug("{} has not seen a peer's certificate yet", self.name());
         } catch (IOException | DateTimeParseException e) {
-            LOG.warn("Can't read {}, so a replaced certificate works until its node shows the new one: {}", file, e.toString());
+            LOG.warn(
+                    "Can't read {}, so a replaced certificate works until its node shows the new one: {}",
+                    file,
+                    e.toString());
         }
     }
 
@@ -68,10 +71,18 @@ final class PeerCertificates {
                 .collect(Collectors.joining());
         Path next = file.resolveSibling(file.getFileName() + ".next");
         try {
-            Files.writeString(next, lines, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.DSYNC);
+            Files.writeString(
+                    next,
+                    lines,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.DSYNC);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            LOG.warn("Can't write {}, so after a restart a peer's replaced certificate may work: {}", file, e.toString());
+            LOG.warn(
+                    "Can't write {}, so after a restart a peer's replaced certificate may work: {}",
+                    file,
+                    e.toString());
         }
     }
 }

@@ -24,8 +24,6 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -154,8 +152,10 @@ public final class Tls {
     boolean vouchesFor(Channel channel, NodeConfig claimed, PeerCertificates seen) {
         return context == null
                 || certificateOf(channel)
-                        .filter(shown -> shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
-                        .filter(shown -> seen.admits(claimed.name(), shown.getNotBefore().toInstant(), renewed))
+                        .filter(shown ->
+                                shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
+                        .filter(shown ->
+                                seen.admits(claimed.name(), shown.getNotBefore().toInstant(), renewed))
                         .isPresent();
     }
 
