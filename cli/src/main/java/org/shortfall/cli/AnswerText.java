@@ -23,19 +23,29 @@ final class AnswerText {
     private AnswerText() {}
 
     static String title(Answer answer) {
-        return TextTable.printable(answer.account() + "  " + warnings(answer)).strip();
+        return title(answer, answer.margin());
+    }
+
+    /** Also warns of another margin that is shown beside the answer's. */
+    static String title(Answer answer, Margin beside) {
+        return TextTable.printable(answer.account() + "  " + warnings(answer, beside))
+                .strip();
     }
 
     /** All that should make a person doubt the figures. */
     static String warnings(Answer answer) {
+        return warnings(answer, answer.margin());
+    }
+
+    private static String warnings(Answer answer, Margin beside) {
         List<String> warnings = new ArrayList<>();
         if (answer.stale()) {
             warnings.add("STALE");
         }
-        if (answer.margin().incomplete()) {
+        if (answer.margin().incomplete() || beside.incomplete()) {
             warnings.add("INCOMPLETE");
         }
-        if (answer.margin().overridden()) {
+        if (answer.margin().overridden() || beside.overridden()) {
             warnings.add("PRICE OVERRIDDEN");
         }
         return String.join(", ", warnings);

@@ -77,6 +77,13 @@ final class CsvOptions {
     @Option(names = "--ignore-column", paramLabel = "THEIRS", description = "Pass over a column, whatever it says.")
     private List<String> ignored = new ArrayList<>();
 
+    @Option(
+            names = "--plain-words",
+            paramLabel = "WORD",
+            split = ",",
+            description = "Words in the heading of a figure that are neither a scale nor a currency.")
+    private List<String> plainWords = new ArrayList<>();
+
     /** The file itself, or a copy of a pipe: that can be read only once, and a file is read in several passes. */
     static Path rereadable(Path path) throws IOException {
         if (Files.isDirectory(path)) {
@@ -121,7 +128,7 @@ final class CsvOptions {
 
     /** {@code all} are the kinds of every file that the command reads, which share these options. */
     CsvTable open(Path file, Layout layout, List<? extends Layout> all, ShortfallClient cluster) {
-        Columns columns = new Columns(renamed, fixed, ignored, all.size() > 1);
+        Columns columns = new Columns(renamed, fixed, ignored, plainWords, all.size() > 1);
         columns.requireKnownTo(all);
         Map<String, Boolean> known = new ConcurrentHashMap<>();
         return new CsvTable(

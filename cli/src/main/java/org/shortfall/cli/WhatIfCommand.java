@@ -70,7 +70,7 @@ final class WhatIfCommand extends Subcommand {
             printJson(JsonViews.enveloped(seen, JsonViews::forecast));
             return;
         }
-        out().println(AnswerText.title(forecast.actual()));
+        out().println(AnswerText.title(forecast.actual(), forecast.supposed()));
         AnswerText.figures(
                         new TextTable().add("", "ACTUAL", "SUPPOSED"),
                         forecast.actual().margin(),

@@ -107,6 +107,8 @@ class ExampleIT {
         cluster.output("override", "EUR", "1.2", "--reason", "bad fix", "--operator", "ann");
         assertThat(figures("OIL")).isEqualTo("16000.00 1800.00");
         assertThat(cluster.output("get", "OIL")).contains("OVERRIDDEN");
+        assertThat(cluster.output("what-if", "LONG")).doesNotContain("OVERRIDDEN");
+        assertThat(cluster.output("what-if", "LONG", "--fill", "EUR=100")).contains("OVERRIDDEN");
         assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -20");
         String exported = cluster.output("export");
         int overridden = List.of(exported.lines().findFirst().orElseThrow().split(",", -1))

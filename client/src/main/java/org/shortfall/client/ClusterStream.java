@@ -87,7 +87,9 @@ final class ClusterStream implements Dispatcher.Standing {
         return consistency.gate(token, shard);
     }
 
+    /** Only a list is sure to be from after the node's check with its leader. A resumed stream begins with older events. */
     void onList(Listing list) {
+        token = token.confirmed(list.tag().shard());
         advance(list.tag());
         emit(new StreamEvent.Listed(list.tag(), list.answers(), cursor, token, list.doubtful()));
     }
@@ -122,7 +124,7 @@ final class ClusterStream implements Dispatcher.Standing {
 
     private void advance(Tag tag) {
         cursor = cursor.after(tag.shard(), tag.epoch());
-        token = token.confirmed(tag.shard()).including(tag);
+        token = token.including(tag);
         timesNs[tag.shard() - 1] = tag.timeNs();
         context.saw(tag.shard(), consistency.gate(context.emptyToken(), tag.shard()), tag.position());
     }

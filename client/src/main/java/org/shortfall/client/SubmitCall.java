@@ -130,6 +130,9 @@ final class SubmitCall extends Call {
     private void deliver(int row, Ack ack) {
         if (ack.reason().equals(Records.REFUSED_BEFORE)) {
             waiters.fail(row, ShortfallException.unavailable(ack.reason()));
+        } else if (ack.reason().startsWith(Receipt.OUT_OF_SCOPE)) {
+            String why = ack.reason().substring(Receipt.OUT_OF_SCOPE.length());
+            waiters.fail(row, new ShortfallException(ShortfallException.Reason.FORBIDDEN, why));
         } else if (ack.outcome() == Outcome.REFUSED && openCopies > 0 && body instanceof Postings) {
             waiters.fail(row, ShortfallException.unavailable(ack.reason() + "; " + ANOTHER_COPY));
         } else if (ack.reason().startsWith(Receipt.TURNED_DOWN)) {

@@ -49,6 +49,7 @@ public final class JsonViews {
     static void marginWithFlags(Margin margin, Json.Fields field) {
         margin(margin, field);
         field.add("incomplete", margin.incomplete());
+        field.add("overridden", margin.overridden());
         field.add("reasons", reasons(margin.reasons()));
     }
 

@@ -96,6 +96,21 @@ class ActionsApiTest {
     }
 
     @Test
+    void aWhatIfSaysThatItsProposedFillUsesAnOverride() throws Exception {
+        holdStock("HALTED", "manual");
+        post("accounts", "{'account':'BUYER','cash':'1000'}");
+        post("overrides", "{'instrument':'HALTED','price':'10','operator':'ann','reason':'halted'}");
+
+        JsonNode reply = cluster.post(
+                        "a1", "/v1/accounts/BUYER/what-if", "{'fills':[{'instrument':'HALTED','quantity':100}]}")
+                .ok();
+        post("releases", "{'instrument':'HALTED','operator':'ann','reason':'open'}");
+
+        assertThat(reply.at("/supposed/overridden").asBoolean()).isTrue();
+        assertThat(reply.at("/actual/overridden").asBoolean()).isFalse();
+    }
+
+    @Test
     void aMisprintFlagsItsHoldersUntilItIsConfirmed() throws Exception {
         holdStock("CRASH", "manual");
         post("marks", "{'instrument':'CRASH','price':'20'}");

@@ -7,15 +7,19 @@ import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.Ack;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
@@ -94,6 +98,33 @@ class ScopeTest {
                             .value()
                             .instruments())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void aFillOutOfScopeFailsNoOtherCall() throws Exception {
+        try (ShortfallClient client = open(issue("{'name':'busy','roles':['fills'],'sources':['busy']}"))) {
+            List<CompletableFuture<Ack>> calls = IntStream.range(0, 400)
+                    .mapToObj(i -> client.submit(fill(i % 20 == 10 ? "theirs" : "busy", i)))
+                    .toList();
+            for (int i = 0; i < calls.size(); i++) {
+                if (i % 20 == 10) {
+                    assertThatThrownBy(calls.get(i)::join)
+                            .matches(failure -> ShortfallException.is(ShortfallException.Reason.FORBIDDEN, failure))
+                            .hasMessageContaining("does not name the source theirs");
+                } else {
+                    assertThat(calls.get(i).join().outcome()).isEqualTo(Outcome.SAVED);
+                }
+            }
+        }
+        try (ShortfallClient client = open(issue("{'name':'stray','roles':['fills'],'sources':['busy']}"))) {
+            IntStream.range(0, 100)
+                    .mapToObj(i -> client.submit(fill("theirs", i)))
+                    .toList()
+                    .forEach(call -> assertThatThrownBy(call::join).hasMessageContaining("does not name the source"));
+        }
+        try (ShortfallClient client = open(issue("{'name':'theirs','roles':['fills'],'sources':['theirs']}"))) {
+            assertThat(client.submit(fill("theirs", 10)).join().outcome()).isEqualTo(Outcome.SAVED);
         }
     }
 

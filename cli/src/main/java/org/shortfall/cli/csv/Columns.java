@@ -13,10 +13,16 @@ import org.shortfall.model.rows.Layout;
  * @param renamed for each of our columns, the file's name for it
  * @param fixed the values of columns that the file lacks
  * @param ignored the file's columns that mean nothing to the load
+ * @param plainWords words of its headings that are neither a scale nor a currency
  * @param isShared it was said of several files, so this one need not have every column mentioned
  */
-public record Columns(Map<String, String> renamed, Map<String, String> fixed, List<String> ignored, boolean isShared) {
-    public static final Columns AS_NAMED = new Columns(Map.of(), Map.of(), List.of(), false);
+public record Columns(
+        Map<String, String> renamed,
+        Map<String, String> fixed,
+        List<String> ignored,
+        List<String> plainWords,
+        boolean isShared) {
+    public static final Columns AS_NAMED = new Columns(Map.of(), Map.of(), List.of(), List.of(), false);
 
     /** Refuses a column of ours that none of these kinds of file has. */
     public void requireKnownTo(List<? extends Layout> kinds) {

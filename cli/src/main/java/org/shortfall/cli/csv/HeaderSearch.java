@@ -109,7 +109,7 @@ record HeaderSearch(Layout kind, Columns told) {
         own().forEach(qualifiers::remove);
         Map<String, String> fixed = new HashMap<>(told.fixed());
         fixed.keySet().retainAll(readable());
-        HeadingUnits.currencyIn(row.cells, places).ifPresent(currency -> {
+        HeadingUnits.currencyIn(row.cells, places, told.plainWords()).ifPresent(currency -> {
             fixed.putIfAbsent(Qualifier.CURRENCY.column(), currency);
             fixed.put(HeadingUnits.CURRENCY, currency);
         });

@@ -243,7 +243,7 @@ class BrokerExportsTest {
         };
         assertThat(read(kind, text)).contains(named).last().asString().endsWith(options);
 
-        columns = new Columns(Map.of(), Map.of(), List.of(last[0]), false);
+        columns = new Columns(Map.of(), Map.of(), List.of(last[0]), List.of(), false);
         assertThat(FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe())
                 .noneMatch(line -> line.startsWith("column"));
     }
@@ -263,7 +263,7 @@ class BrokerExportsTest {
                 .last()
                 .asString()
                 .endsWith(": --column side='Way' --ignore-column 'Today'\\''s Fee' --ignore-column='@desk'");
-        columns = new Columns(Map.of("side", "Way"), Map.of(), List.of("Today's Fee", "@desk"), false);
+        columns = new Columns(Map.of("side", "Way"), Map.of(), List.of("Today's Fee", "@desk"), List.of(), false);
         assertThat(read(RowKind.FILLS, text)).containsExactly("5 OAK 80", "-3 OAK 80");
     }
 
@@ -276,13 +276,17 @@ class BrokerExportsTest {
                 .endsWith(
                         ": --column quantity='Filled Qty' --ignore-column 'quantity' --column price='Avg Price' --ignore-column 'price'");
         columns = new Columns(
-                Map.of("quantity", "Filled Qty", "price", "Avg Price"), Map.of(), List.of("quantity", "price"), false);
+                Map.of("quantity", "Filled Qty", "price", "Avg Price"),
+                Map.of(),
+                List.of("quantity", "price"),
+                List.of(),
+                false);
         assertThat(read(RowKind.FILLS, text)).containsExactly("4 OAK 79.5");
     }
 
     @Test
     void aColumnThatAnOptionDisplacesIsNotPassedOver() throws IOException {
-        columns = new Columns(Map.of(), Map.of("account", "B"), List.of(), false);
+        columns = new Columns(Map.of(), Map.of("account", "B"), List.of(), List.of(), false);
         assertThat(read(RowKind.FILLS, row(RowKind.FILLS, "account=A; Account Name=Alder")))
                 .startsWith("column 'account' has 'A' in line 2", "column 'Account Name' has 'Alder' in line 2");
     }
@@ -328,17 +332,17 @@ class BrokerExportsTest {
 
     @Test
     void aUnitInAHeadingIsReadOrRefused() throws IOException {
-        columns = new Columns(Map.of("amount", "Amount (GBP)"), Map.of(), List.of(), false);
+        columns = new Columns(Map.of("amount", "Amount (GBP)"), Map.of(), List.of(), List.of(), false);
         assertThat(read(RowKind.CASH, row(RowKind.CASH, "amount; Amount (GBP)=5")))
                 .containsExactly("5 GBP");
         assertThat(read(RowKind.CASH, row(RowKind.CASH, "amount; Amount (GBP)=5; Ccy=GBP")))
                 .containsExactly("5 GBP");
         assertThat(read(RowKind.CASH, row(RowKind.CASH, "amount; Amount (GBP)=5; Ccy=EUR")))
                 .containsExactly("line 2: the row's currency is 'EUR', but a heading says GBP");
-        columns = new Columns(Map.of("price", "Price GBp"), Map.of(), List.of(), false);
+        columns = new Columns(Map.of("price", "Price GBp"), Map.of(), List.of(), List.of(), false);
         assertThat(read(RowKind.FILLS, row(RowKind.FILLS, "instrument=VOD; price; Price GBp=7250")))
                 .containsExactly("10 VOD 72.5");
-        columns = new Columns(Map.of("quantity", "Face (000s)"), Map.of(), List.of(), false);
+        columns = new Columns(Map.of("quantity", "Face (000s)"), Map.of(), List.of(), List.of(), false);
         assertThatThrownBy(() -> read(RowKind.FILLS, row(RowKind.FILLS, "quantity; Face (000s)=5")))
                 .hasMessageContaining("is scaled");
     }
@@ -385,7 +389,7 @@ class BrokerExportsTest {
                 Open Positions,Data,Summary,UST,5,99,495
                 Open Positions,Total,,,,,495
                 """;
-        columns = new Columns(Map.of(), Map.of("account", "A"), List.of(), false);
+        columns = new Columns(Map.of(), Map.of("account", "A"), List.of(), List.of(), false);
 
         assertThat(read(RowKind.POSITIONS, text)).containsExactly("20 OAK", "5 UST");
         assertThat(read(RowKind.POSITIONS, text.replace("Lot,OAK,8", "Lot,VOD,8")))
@@ -415,7 +419,7 @@ class BrokerExportsTest {
                 "Qty",
                 "price",
                 "T. Price");
-        columns = new Columns(renamed, Map.of("source", "broker"), List.of("comm", "Price"), false);
+        columns = new Columns(renamed, Map.of("source", "broker"), List.of("comm", "Price"), List.of(), false);
         assertThat(read(RowKind.FILLS, text)).containsExactly("-5 OAK 80.25");
         assertThatThrownBy(() -> read(RowKind.FILLS, text.replace("Way", "How")))
                 .hasMessage("line 2: the header has no column 'Way' to read as side");

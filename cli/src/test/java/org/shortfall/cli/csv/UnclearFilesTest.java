@@ -198,15 +198,62 @@ class UnclearFilesTest {
             Amount (EURm)   | is scaled
             Amount (kEUR)   | is scaled
             Amount (EUR million) | is scaled
+            Amount (KEUR)   | is scaled
+            TEUR            | is scaled
+            Amount (T €)    | is scaled
+            Amount (EUR mln) | is scaled
+            Amount (INR Cr) | is scaled
+            Amount (100s)   | is scaled
+            Amount (千円)    | is scaled
+            Amount (RMB)    | unclear
+            Amount (S$)     | unclear
+            Amount (p)      | unclear
+            Amount (%)      | unclear
+            AMOUNTJPY       | unclear
+            amount_try      | unclear
+            Amount (£ EUR)  | unclear
+            Amount (Canadian dollars) | unclear
+            JPYAmount       | JPY
+            amountJpy       | JPY
+            Amount (CAD$)   | CAD
+            Amount ¥ (JPY)  | JPY
+            NETAMOUNT       | none
             """)
     void aHeadingsUnitCountsHoweverItIsWritten(String heading, String expected) {
         String read;
         try {
-            read = HeadingUnits.currencyIn(List.of(heading), Map.of("minus", 0)).orElse("none");
+            read = HeadingUnits.currencyIn(List.of(heading), Map.of("minus", 0), List.of())
+                    .orElse("none");
         } catch (InvalidInputException e) {
             read = e.getMessage().replace(heading, "");
         }
         assertThat(read).contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            quantity      | Qty (lots)         | --plain-words 'lots'
+            quantity      | Nominal (EUR)      | none
+            price         | Price %            | none
+            price         | Price per share    | none
+            price         | Price per contract | --plain-words 'per'
+            new_price     | New Price (p)      | --plain-words 'p'
+            strike        | Strike x1000       | --plain-words 'x1000'
+            interest_rate | Interest rate (%)  | --plain-words '%'
+            down5         | Down 5             | none
+            amount        | Betrag (EUR)       | EUR
+            amount        | Betrag (Mio EUR)   | --plain-words 'Mio'
+            instrument    | Wertpapier         | none
+            """)
+    void everyWordOverAFigureMustBeKnownOrSaidToBePlain(String column, String heading, String expected) {
+        String read;
+        try {
+            read = HeadingUnits.currencyIn(List.of(heading), Map.of(column, 0), List.of("betrag"))
+                    .orElse("none");
+        } catch (InvalidInputException e) {
+            read = e.getMessage();
+        }
+        assertThat(read).endsWith(expected);
     }
 
     @ParameterizedTest

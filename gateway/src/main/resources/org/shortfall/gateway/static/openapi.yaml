@@ -1344,6 +1344,7 @@ components:
         excess: {$ref: "#/components/schemas/Decimal"}
         shortfall: {$ref: "#/components/schemas/Decimal"}
         incomplete: {type: boolean}
+        overridden: {type: boolean}
         reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
     Reason:
       type: object

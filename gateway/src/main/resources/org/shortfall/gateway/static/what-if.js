@@ -29,6 +29,7 @@ export async function askWhatIf(api, account, fields) {
     flags: {
       ...timed(actual, askedAt),
       incomplete: actual.incomplete || supposed.incomplete,
+      overridden: actual.overridden || supposed.overridden,
       reasons: [...new Map([...actual.reasons, ...supposed.reasons].map((it) => [it.message, it])).values()],
     },
     ofPresent: true,

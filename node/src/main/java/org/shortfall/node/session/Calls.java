@@ -24,6 +24,7 @@ import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
+import org.shortfall.replica.inputs.TurnedDown;
 import org.shortfall.transport.Connection;
 
 /** Passes one connection's calls to the replica, and bounds how many are in flight. Replies may come on any thread. */
@@ -81,7 +82,7 @@ final class Calls {
         Grant grant = permissions.grant().get();
         Holder holder = grant.holder();
         Failure ofRole = Permissions.refusalOf(request, grant);
-        Failure refusal = ofRole != null ? ofRole : Permissions.refusalOfScope(request, holder, translator);
+        Failure refusal = ofRole != null ? ofRole : Permissions.refusalOfScope(request, holder);
         if (refusal != null) {
             outbox.send(new Response.Failed(request.id(), refusal));
             return;
@@ -115,13 +116,26 @@ final class Calls {
 
     private void submit(Request.Submit submit, Holder holder, long bytes) {
         long id = submit.id();
+        TurnedDown outside = Permissions.outOfScope(submit.body(), holder, translator);
+        if (submit.isWhole() && !outside.isEmpty()) {
+            outbox.send(new Response.Failed(
+                    id, new Failure(Failure.Cause.FORBIDDEN, outside.failure().message())));
+            return;
+        }
         Body body = translator.translate(submit.body(), holder);
         Reply<Receipt> counted =
                 new Counted<>(id, new InFlight(body.inputCount(), bytes), (it, _) -> new Response.Acked(id, it));
         Reply<Receipt> reply =
                 submit.oldest() == Request.Submit.UNORDERED ? counted : order.admit(id, submit.oldest(), counted);
-        if (!reply.isWithdrawn()) {
+        if (reply.isWithdrawn()) {
+            return;
+        }
+        if (outside.isEmpty()) {
             service.submit(body, number, submit.batch(), submit.isWhole(), submit.withAnswers(), reply);
+        } else {
+            long batch = outside.idOf(body, submit.batch());
+            service.submit(
+                    outside.sift(body), number, batch, false, submit.withAnswers(), reply.from(outside::ofPostings));
         }
     }
 

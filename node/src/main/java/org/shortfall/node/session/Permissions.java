@@ -1,7 +1,9 @@
 package org.shortfall.node.session;
 
 import java.util.EnumSet;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,9 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.wire.Request;
+import org.shortfall.replica.inputs.TurnedDown;
 
 /** Checks one connection's calls against its token's grant. */
 record Permissions(Supplier<Grant> grant) {
@@ -47,23 +51,32 @@ record Permissions(Supplier<Grant> grant) {
         return null;
     }
 
-    /** Null if the call is within its token's scope. */
-    static @Nullable Failure refusalOfScope(Request request, Holder holder, Translator names) {
+    /** Null if the call is within its token's scope, or is of trades. */
+    static @Nullable Failure refusalOfScope(Request request, Holder holder) {
         return failure(
                 switch (request) {
                     case Request.Publish publish ->
                         holder.refusalOfFeed(publish.message().feed());
                     case Request.Submit submit
                     when submit.body() instanceof Records records -> holder.refusalOf(records.inputs());
-                    case Request.Submit submit
-                    when holder.isBoundToSources() && submit.body() instanceof Postings trades ->
-                        names.sourcesOf(trades)
-                                .map(holder::refusalOfSource)
-                                .filter(Objects::nonNull)
-                                .findFirst()
-                                .orElse(null);
                     default -> null;
                 });
+    }
+
+    /** The trades that are outside the token's scope. Calls share a frame of trades, so each is judged by itself. */
+    static TurnedDown outOfScope(Body body, Holder holder, Translator names) {
+        TurnedDown outside = new TurnedDown(Receipt.OUT_OF_SCOPE);
+        if (holder.isBoundToSources() && body instanceof Postings trades) {
+            Map<String, Optional<Grant.Refusal>> bySource = new HashMap<>();
+            for (int row = 0; row < trades.size(); row++) {
+                Optional<Grant.Refusal> refusal = bySource.computeIfAbsent(
+                        names.sourceOf(trades, row), source -> Optional.ofNullable(holder.refusalOfSource(source)));
+                if (refusal.isPresent()) {
+                    outside.add(row, refusal.get().message());
+                }
+            }
+        }
+        return outside;
     }
 
     private static @Nullable Failure failure(Grant.@Nullable Refusal refusal) {

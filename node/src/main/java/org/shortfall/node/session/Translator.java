@@ -6,8 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Fill;
@@ -118,13 +116,12 @@ final class Translator {
         }
     }
 
-    /** Of trades that have not been translated yet. */
-    Stream<String> sourcesOf(Postings trades) {
-        Table table = tables.get(NameSpace.SOURCE.index());
-        return IntStream.range(0, trades.size())
-                .map(row -> trades.ref(NameSpace.SOURCE, row))
-                .distinct()
-                .mapToObj(ref -> ref < 0 ? trades.literal(ref) : table.name(ref));
+    /** Of a trade that has not been translated yet. */
+    String sourceOf(Postings trades, int row) {
+        int ref = trades.ref(NameSpace.SOURCE, row);
+        return ref < 0
+                ? trades.literal(ref)
+                : tables.get(NameSpace.SOURCE.index()).name(ref);
     }
 
     /** Changes postings in place. */

@@ -64,6 +64,26 @@ class StreamTest extends WithCluster {
     }
 
     @Test
+    void anOldChangeAfterAResumeDoesNotConfirmAShard() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        Subscription earlier = client.subscribe(events::add);
+        cluster.node("a1").followers.take().sink().onList(tag(1, 2), List.of(), List.of(), System.nanoTime());
+        StreamCursor cursor = next(StreamEvent.Listed.class).cursor();
+        earlier.close();
+        client.observe(client.token().unconfirmed(1));
+        client.subscribe(cursor, Consistency.SESSION, events::add);
+        var resumed = cluster.node("a1").followers.take().sink();
+
+        resumed.onChanges(tag(1, 3), answers(1, 3), List.of(), System.nanoTime());
+        assertThat(next(StreamEvent.Changed.class).token().isUnconfirmed(1)).isTrue();
+
+        resumed.onGap("too slow");
+        next(StreamEvent.Gap.class);
+        cluster.node("a1").followers.take().sink().onList(tag(1, 9), List.of(), List.of(), System.nanoTime());
+        assertThat(next(StreamEvent.Listed.class).token().isUnconfirmed(1)).isFalse();
+    }
+
+    @Test
     void heartbeatsAreFreshOnlyWhileEveryShardSpeaks() throws Exception {
         cluster.pinned().subscribe(events::add);
         var one = cluster.node("a1").followers.take().sink();

@@ -24,4 +24,7 @@ public record Receipt(
         long number) {
     /** Goes before the reason of an input that the node refused before the journal. To its caller that is invalid. */
     public static final String TURNED_DOWN = "turned down: ";
+
+    /** The same for one that is outside its token's scope. To its caller that is forbidden. */
+    public static final String OUT_OF_SCOPE = "out of scope: ";
 }

@@ -64,6 +64,11 @@ public interface Reply<T> {
             public void fail(Failure failure) {
                 target.fail(failure);
             }
+
+            @Override
+            public boolean isWithdrawn() {
+                return target.isWithdrawn();
+            }
         };
     }
 

@@ -27,6 +27,16 @@ public final class TurnedDown {
 
     private final SortedMap<Integer, String> reasons = new TreeMap<>();
     private final BitSet rows = new BitSet(0);
+    private final String prefix;
+
+    public TurnedDown() {
+        this(Receipt.TURNED_DOWN);
+    }
+
+    /** @param prefix goes before each reason in the receipt, and tells the caller how the row failed */
+    public TurnedDown(String prefix) {
+        this.prefix = prefix;
+    }
 
     public void add(int row, String reason) {
         reasons.putIfAbsent(row, reason);
@@ -62,7 +72,7 @@ public final class TurnedDown {
     /** Gives the receipt of sifted records their reasons. An earlier copy may have saved such a row. */
     public Receipt ofRecords(Receipt sifted) {
         Map<Integer, String> all = new HashMap<>(sifted.reasons());
-        reasons.forEach((row, reason) -> all.replace(row, Records.REFUSED_BEFORE, Receipt.TURNED_DOWN + reason));
+        reasons.forEach((row, reason) -> all.replace(row, Records.REFUSED_BEFORE, prefix + reason));
         return new Receipt(
                 sifted.position(), sifted.outcomes(), all, sifted.answers(), sifted.agedAtNs(), sifted.number());
     }
@@ -72,7 +82,7 @@ public final class TurnedDown {
         Outcome[] outcomes = new Outcome[sifted.outcomes().length + rows.cardinality()];
         Arrays.fill(outcomes, Outcome.REFUSED);
         Map<Integer, String> all = new HashMap<>(reasons);
-        all.replaceAll((_, reason) -> Receipt.TURNED_DOWN + reason);
+        all.replaceAll((_, reason) -> prefix + reason);
         AnswerRows given = sifted.answers();
         AnswerRows answers = new AnswerRows(outcomes.length);
         for (int kept = 0, row = -1; kept < sifted.outcomes().length; kept++) {
