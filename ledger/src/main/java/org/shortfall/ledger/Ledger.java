@@ -67,6 +67,7 @@ public final class Ledger {
     private final WorkerEffects dispatcher;
     private final ShardState state;
     private final Sweeps stream;
+    private final LedgerListener listener;
     private final Valuations noAnswers;
     private final LocalDoubts localDoubts;
     private final FirstCopies firstCopies = new FirstCopies();
@@ -86,6 +87,7 @@ public final class Ledger {
                 () -> applyThread.execute(this::uncountShortfall));
         dispatcher = new WorkerEffects(this.workers, listener);
         state = new ShardState(shard, dispatcher, store);
+        this.listener = listener;
         stream = new Sweeps(applyThread, this.workers, state.names().accounts(), listener);
         localDoubts = new LocalDoubts(applyThread, this.workers);
         noAnswers = new Valuations(state.names().accounts(), new int[0], this.workers, _ -> {});
@@ -584,6 +586,7 @@ public final class Ledger {
         applyThread.execute(() -> {
             state.finishRestore();
             Tag tag = state.tag();
+            listener.restored(tag);
             stream.skip();
             workers.whenApplied(tag, () -> done.accept(tag));
             workers.reach(tag);

@@ -20,6 +20,9 @@ public interface LedgerListener {
     /** An epoch was applied, also while catching up. No answer can carry its tag before this returns. */
     default void epoch(Tag tag, Epoch epoch) {}
 
+    /** The state has come from a snapshot. */
+    default void restored(Tag tag) {}
+
     /** A split or an expiry date waits for an epoch of this time or later, however quiet the shard. None does if it is the largest long. */
     default void epochNeededAt(long timeNs) {}
 

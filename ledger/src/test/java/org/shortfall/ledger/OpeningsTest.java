@@ -180,6 +180,18 @@ class OpeningsTest {
     }
 
     @Test
+    void aLoadFromASlowClockIsFlaggedOnceItsPositionsCome() {
+        desk.rig.apply(new LoadNotice("A", 9 * SECOND, false), opening("Y", 1), new LoadNotice("A", 9 * SECOND, true));
+        desk.send(new LoadNotice("A", SECOND, false));
+        desk.restart();
+        load("X", -10_000);
+        assertThat(flagged("A")).containsExactly("A");
+
+        desk.send(new LoadNotice("A", SECOND, true));
+        assertThat(flagged("A")).isEmpty();
+    }
+
+    @Test
     void aLoadOfOtherPositionsEndsOnlyItsOwnFlag() {
         desk.rig.apply(new LoadNotice("A", SECOND, false), opening("X", -10_000));
         desk.rig.apply(new LoadNotice("A", 2 * SECOND, false), opening("Y", 1));

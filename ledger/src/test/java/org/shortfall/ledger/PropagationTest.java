@@ -32,6 +32,7 @@ import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Delivered;
+import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
@@ -63,6 +64,26 @@ class PropagationTest {
         first.restart();
         assertThat(outbox()).isEmpty();
         assertThat(decide(rate(20)).number()).isEqualTo(3);
+    }
+
+    @Test
+    void aFastClockDatesNoLaterBatch() {
+        first.rig.apply(new Timed(1000 * SECOND, new Records(90, Records.UNSTAMPED, true, List.of(rate(10)))));
+        Split split = new Split("actions", 1, "X", 2, 1, 500 * SECOND, 10 * SECOND);
+        first.rig.apply(new Timed(10 * SECOND, new Records(91, Records.UNSTAMPED, true, List.of(split))));
+        first.rig.apply(new Timed(11 * SECOND, new Records(92, Records.UNSTAMPED, true, List.of(rate(20)))));
+        first.restart();
+
+        assertThat(outbox()).extracting(Carried::number).isSorted().doesNotHaveDuplicates();
+        assertThat(outbox()).extracting(Carried::acceptedNs).containsExactly(1000 * SECOND, 10 * SECOND, 11 * SECOND);
+    }
+
+    @Test
+    void aBatchFromANodeThatIsUnsureOfTheTimeHasThatOfItsEntry() {
+        first.rig.apply(new EntryTime(70 * SECOND));
+        first.rig.apply(new Timed(Timed.UNSURE, new Records(90, Records.UNSTAMPED, true, List.of(rate(10)))));
+
+        assertThat(outbox()).extracting(Carried::acceptedNs).containsExactly(70 * SECOND);
     }
 
     @Test

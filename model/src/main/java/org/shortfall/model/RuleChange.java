@@ -44,6 +44,10 @@ public enum RuleChange {
     FORKS_PASS_LOST_TABLES(V5, "A shard can take any later slot table, and no longer only the next."),
 
     // Openings.
+    BATCHES_HAVE_THEIR_TIME(
+            V5, "A firm-wide input reaches other shards with its own time, not that of an earlier fast clock."),
+    UNSURE_NODES_DATE_NOTHING(V5, "A batch from a node that is unsure of the time has that of its entry."),
+    LOADS_FROM_SLOW_CLOCKS(V5, "A load that is dated before the account's last flags it too, once its positions come."),
     LOADS_END_APART(V5, "A load ends the flag of an earlier one only if it repeats that one's first position."),
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
     ONE_CUT_OFF_FOR_AN_OPENING(

@@ -24,10 +24,14 @@ public final class AgreedClock implements Clock {
         return own.monotonicNs();
     }
 
-    /** For what can't wait until the vote is settled. Until then it is this node's own time. */
+    /** For what can't wait until the vote is settled. Until then it is the likelier of the clocks that this node has heard. */
     @Override
     public long wallNs() {
-        return monotonicNs() + vote.offsetNs;
+        return wallNsAt(monotonicNs());
+    }
+
+    long wallNsAt(long monotonicNs) {
+        return monotonicNs + vote.offsetNs;
     }
 
     /** Empty while this node has heard no peer's clock, or only one, which differs from its own. */

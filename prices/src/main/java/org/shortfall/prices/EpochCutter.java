@@ -116,7 +116,7 @@ final class EpochCutter {
     }
 
     private void propose(long undateAfterNs, List<Watermark> watermarks, List<Mentions> named, long nowNs) {
-        long wallNs = time.bounds().earlyNs(nowNs);
+        long wallNs = time.epochNs(nowNs);
         pacer.proposed(nowNs);
         output.propose(
                 term,

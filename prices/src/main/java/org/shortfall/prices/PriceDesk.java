@@ -156,6 +156,11 @@ public final class PriceDesk {
         executor.execute(() -> state.committed(number, epoch, followsSnapshot, appliedAtNs));
     }
 
+    /** The ledger has come from a snapshot of this time. */
+    public void restored(long timeNs) {
+        executor.execute(() -> state.time.journalReached(timeNs));
+    }
+
     /** An epoch has been valued, and kept the ledger's busiest thread at work for this long. */
     public void epochTook(long workNs) {
         lastEpochWorkNs = workNs;

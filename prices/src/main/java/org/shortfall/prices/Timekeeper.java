@@ -27,6 +27,13 @@ final class Timekeeper {
     private long pingedAtNs;
     private long busyAtNs;
     private boolean checked;
+
+    /** A time that is known to have come, or zero: the last that the clocks agreed on, or a later one of the journal. */
+    private long passedNs;
+
+    private long lastEpochNs;
+    private long highestEpochNs;
+
     private volatile TimeBounds bounds;
 
     Timekeeper(PriceDesk.Options options, Clock clock, PriceDesk.Output output) {
@@ -74,6 +81,22 @@ final class Timekeeper {
             }
         }
         return Math.min(lowestAnchorNs, highestWallNs);
+    }
+
+    void journalReached(long timeNs) {
+        passedNs = Math.max(passedNs, timeNs);
+        lastEpochNs = timeNs;
+        highestEpochNs = Math.max(highestEpochNs, timeNs);
+    }
+
+    /** Whether an epoch went back in time, as one may that was cut before the journal was read, and the next would not. */
+    boolean mayMendDate(long nowNs) {
+        return lastEpochNs < highestEpochNs - Timing.FRESH_NS && epochNs(nowNs) >= highestEpochNs;
+    }
+
+    /** The date of an epoch. Between two clocks that differ, the early bound would be that of a slow one. */
+    long epochNs(long nowNs) {
+        return agreed.settledNs().isPresent() ? bounds.earlyNs(nowNs) : agreed.wallNsAt(nowNs);
     }
 
     void pricesMoved(long nowNs) {
@@ -176,29 +199,41 @@ final class Timekeeper {
         long earlyNs = Math.max(earliestNs, early[(votes - 1) / 2]);
         long lateNs = Math.max(own.anchorNs(), Math.min(latestNs, late[votes / 2]));
         bounds = new TimeBounds(earlyNs, lateNs, options.feedClockErrorNs(), checked);
-        agreeOnTime();
+        agreeOnTime(nowNs);
     }
 
     /**
      * A date has no safe side to err on, so this median allows for no drift. It is of the late offsets, which follow at
      * once when every clock steps forward, as after a machine's sleep. Two votes can only confirm each other.
      */
-    private void agreeOnTime() {
+    private void agreeOnTime(long nowNs) {
         long[] offsets = new long[peers.length];
         offsets[0] = own.lateOffsetNs();
         int votes = 1;
-        long apartNs = 0;
+        long otherNs = own.anchorNs();
         for (PeerClock peer : peers) {
             if (peer != null) {
                 offsets[votes++] = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs());
-                apartNs = Math.abs(peer.vote(own.anchorNs(), peer.latest().anchorNs()) - own.anchorNs());
+                otherNs = peer.vote(own.anchorNs(), peer.latest().anchorNs());
             }
         }
         if (votes > 2) {
             Arrays.sort(offsets, 0, votes);
             agreed.set(offsets[votes / 2], true);
+        } else if (Math.abs(otherNs - own.anchorNs()) <= Timing.FRESH_NS) {
+            agreed.set(own.anchorNs(), checked);
         } else {
-            agreed.set(own.anchorNs(), checked && apartNs <= Timing.FRESH_NS);
+            agreed.set(likelier(own.anchorNs(), otherNs, nowNs), false);
         }
+        passedNs = agreed.settledNs().orElse(passedNs);
+    }
+
+    /**
+     * Of two offsets that differ, the earlier, unless it goes back before a time that has come. If that is the wrong one, it is
+     * slow by no more than the journal has been idle, and what it delays is still done later. A fast clock's deeds would stand.
+     */
+    private long likelier(long ownNs, long otherNs, long nowNs) {
+        long earlierNs = Math.min(ownNs, otherNs);
+        return nowNs + earlierNs >= passedNs - Timing.FRESH_NS ? earlierNs : Math.max(ownNs, otherNs);
     }
 }

@@ -94,6 +94,26 @@ class SteppedClocksTest {
         assertThat(shard.site(B).ageMs(0)).isLessThan(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,-3600", "0,3600", "1,-3600", "1,3600"})
+    void ofTwoClocksThatDifferTheJournalBearsOutTheRightOne(int wrong, long errorS) {
+        shard.time.runMs(500);
+        shard.site(C).dark = true;
+        shard.site(wrong).wallErrorNs = errorS * SECOND;
+        shard.restart(shard.site(B));
+        shard.restart(shard.site(A));
+        shard.elect(A, 300);
+        shard.time.runMs(2_000);
+
+        long trueNs = shard.site(C).wallNs();
+        assertThat(shard.epochs().getLast().timeNs() - trueNs).isBetween(-2 * SECOND, 25 * MS);
+        for (int site : new int[] {A, B}) {
+            AgreedClock clock = shard.site(site).desk.agreedClock();
+            assertThat(clock.settledNs()).isEmpty();
+            assertThat(clock.wallNs() - trueNs).isBetween(-25 * MS, 25 * MS);
+        }
+    }
+
     @Test
     void aDarkSitesLastVoteStillOutvotesAFastClock() {
         darkenBesideAWrongClock(HOUR);

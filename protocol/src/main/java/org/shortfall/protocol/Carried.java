@@ -6,6 +6,7 @@ import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /**
@@ -16,9 +17,16 @@ import org.shortfall.model.Version;
  *     a shard that has lost the end of its journal in a disaster does not use a number again
  * @param after the batch that must be taken first, or 0 if the origin has no earlier one left to send
  * @param version what the inputs meant at their origin. They wait until they would mean the same here
+ * @param acceptedMicros when its origin accepted it. Before version 5 that is the number, which a fast clock leaves ahead
  */
-public record Carried(int origin, long number, long after, Version version, List<Input> inputs) implements Body {
+public record Carried(int origin, long number, long after, Version version, long acceptedMicros, List<Input> inputs)
+        implements Body {
+    public Carried(int origin, long number, long after, Version version, List<Input> inputs) {
+        this(origin, number, after, version, number, inputs);
+    }
+
     public Carried {
+        acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? acceptedMicros : number;
         Limits.whole("the number of carried inputs", inputs.size(), 1, Records.MAX_INPUTS);
         inputs = List.copyOf(inputs);
         if (!inputs.stream().allMatch(FirmOrder::isCarried)) {
@@ -26,14 +34,13 @@ public record Carried(int origin, long number, long after, Version version, List
         }
     }
 
-    /** When its origin accepted it, or very little later. */
     public long acceptedNs() {
-        return TimeUnit.MICROSECONDS.toNanos(number);
+        return TimeUnit.MICROSECONDS.toNanos(acceptedMicros);
     }
 
     /** The same, as the oldest of its origin's outbox. A shard that has lost an earlier one can never get that again. */
     public Carried asOldest() {
-        return new Carried(origin, number, 0, version, inputs);
+        return new Carried(origin, number, 0, version, acceptedMicros, inputs);
     }
 
     @Override
@@ -44,15 +51,18 @@ public record Carried(int origin, long number, long after, Version version, List
     @Override
     public void writeTo(ByteWriter out) {
         out.u8(CARRIED).varint(origin).varint(number).varint(after).varint(version.number());
+        if (version.has(RuleChange.BATCHES_HAVE_THEIR_TIME)) {
+            out.varint(acceptedMicros);
+        }
         out.bytes(Smile.encode(inputs.toArray(Input[]::new)));
     }
 
     static Carried read(ByteReader in) {
-        return new Carried(
-                in.count("a shard's number", Integer.MAX_VALUE),
-                in.varint(),
-                in.varint(),
-                Activation.read(in).version(),
-                Smile.decodeList(in.bytes(), Input.class));
+        int origin = in.count("a shard's number", Integer.MAX_VALUE);
+        long number = in.varint();
+        long after = in.varint();
+        Version version = Activation.read(in).version();
+        long acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? in.varint() : number;
+        return new Carried(origin, number, after, version, acceptedMicros, Smile.decodeList(in.bytes(), Input.class));
     }
 }

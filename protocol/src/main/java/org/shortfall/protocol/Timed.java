@@ -5,6 +5,9 @@ package org.shortfall.protocol;
  * a bust or an expiry came before or after a statement's cut-off.
  */
 public record Timed(long timeNs, Body body) implements Body {
+    /** In place of the time, from a node whose clock no other has borne out. */
+    public static final long UNSURE = 0;
+
     @Override
     public int inputCount() {
         return body.inputCount();

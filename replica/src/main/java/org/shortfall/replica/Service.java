@@ -158,9 +158,13 @@ record Service(
     private Body withTime(Body body) {
         return switch (body) {
             case StampRequest _ -> new StampRequest(clock.wallNs());
-            case Records _, Carried _ -> new Timed(clock.wallNs(), body);
-            default -> executionsIn(body) == null ? body : new Timed(clock.wallNs(), body);
+            case Records _, Carried _ -> timed(body);
+            default -> executionsIn(body) == null ? body : timed(body);
         };
+    }
+
+    private Timed timed(Body body) {
+        return new Timed(desk.agreedClock().settledNs().orElse(Timed.UNSURE), body);
     }
 
     private static @Nullable ExecutionColumns executionsIn(Body body) {

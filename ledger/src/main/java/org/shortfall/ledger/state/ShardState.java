@@ -31,6 +31,7 @@ import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -245,7 +246,9 @@ public final class ShardState {
             case HeldDeliveries held -> deliveries.book(held, verdicts);
             case Activation activation -> sections.versions.activate(activation.version());
             case Timed timed -> {
-                sections.calendar.setTakenNs(timed.timeNs());
+                boolean isUnsure =
+                        timed.timeNs() == Timed.UNSURE && sections.versions.has(RuleChange.UNSURE_NODES_DATE_NOTHING);
+                sections.calendar.setTakenNs(isUnsure ? sections.progress.entryTimeNs() : timed.timeNs());
                 apply(timed.body(), verdicts);
                 sections.calendar.setTakenNs(0);
             }

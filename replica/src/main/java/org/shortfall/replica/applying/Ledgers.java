@@ -157,6 +157,11 @@ public final class Ledgers {
         }
 
         @Override
+        public void restored(Tag tag) {
+            desk.restored(tag.timeNs());
+        }
+
+        @Override
         public void epochTook(long workNs) {
             desk.epochTook(workNs);
         }

@@ -106,8 +106,8 @@ public final class Propagation implements Section {
     void accept(int shard, long timeNs, Version version, List<Input> inputs) {
         for (int from = 0; from < inputs.size(); from += Records.MAX_INPUTS) {
             List<Input> batch = inputs.subList(from, Math.min(inputs.size(), from + Records.MAX_INPUTS));
-            keep(new Carried(
-                    shard, Math.max(accepted + 1, TimeUnit.NANOSECONDS.toMicros(timeNs)), accepted, version, batch));
+            long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);
+            keep(new Carried(shard, Math.max(accepted + 1, micros), accepted, version, micros, batch));
         }
     }
 

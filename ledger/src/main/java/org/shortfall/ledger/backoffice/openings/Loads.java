@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.openings;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -18,7 +19,7 @@ import org.shortfall.protocol.ByteWriter;
 
 /** Flags each account from the notice that a load of its positions begins to the notice that it has ended. */
 public final class Loads {
-    /** When an account's latest load began, and those that have not ended, oldest first. */
+    /** When an account's latest load began, and those that have not ended, in the order in which they came. */
     public record Load(long startedNs, List<Open> open) {
         public boolean ended() {
             return open.isEmpty();
@@ -65,6 +66,9 @@ public final class Loads {
         int account = state.names.accounts().intern(notice.account());
         Load old = latest.get(account);
         if (old != null && notice.startedNs() <= old.startedNs) {
+            if (!notice.ended()) {
+                awaitPositions(account, old, notice.startedNs());
+            }
             return notice.ended() && end(account, open -> open.startedNs == notice.startedNs())
                     ? Verdict.SAVED
                     : Verdict.DUPLICATE;
@@ -75,14 +79,30 @@ public final class Loads {
         if (!notice.ended()) {
             Open load = new Open(notice.startedNs(), NO_HOLDING);
             open.add(load);
-            state.doubts.raise(
-                    account,
-                    StoredReason.of(Reason.Cause.HALF_LOADED)
-                            .withInput(load.label())
-                            .withDetail(Wording.LOAD_AGAIN));
+            flag(account, load);
         }
         latest.put(account, new Load(notice.startedNs(), List.copyOf(open)));
         return Verdict.SAVED;
+    }
+
+    /** A notice that is dated before the last is a late copy, or comes from a slow clock. Only then do positions follow it. */
+    private void awaitPositions(int account, Load old, long startedNs) {
+        if (startedNs < old.startedNs
+                && old.open.stream().noneMatch(open -> open.startedNs == startedNs)
+                && state.versions.has(RuleChange.LOADS_FROM_SLOW_CLOCKS)) {
+            end(account, open -> open.firstHolding == NO_HOLDING && open.startedNs < old.startedNs);
+            List<Open> open = new ArrayList<>(Objects.requireNonNull(latest.get(account)).open);
+            open.add(new Open(startedNs, NO_HOLDING));
+            latest.put(account, new Load(old.startedNs, List.copyOf(open)));
+        }
+    }
+
+    private void flag(int account, Open load) {
+        state.doubts.raise(
+                account,
+                StoredReason.of(Reason.Cause.HALF_LOADED)
+                        .withInput(load.label())
+                        .withDetail(Wording.LOAD_AGAIN));
     }
 
     /** Follows each opening position, whatever becomes of it. */
@@ -97,6 +117,9 @@ public final class Loads {
             List<Open> open = new ArrayList<>(load.open);
             open.set(open.size() - 1, new Open(last.startedNs, holding));
             latest.put(account, new Load(load.startedNs, List.copyOf(open)));
+            if (last.startedNs < load.startedNs) {
+                flag(account, last);
+            }
         }
         end(account, open -> open.firstHolding == holding && open.startedNs < last.startedNs);
     }
