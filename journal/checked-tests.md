@@ -46,12 +46,27 @@ It is not marked as expected to fail, as it usually passes.
 | `BookedOnceTest`, `StockMergerTest`, `LocalIndexTest`, `BadTickTest`, `BrokerExportsTest`, `DoubtsApiTest`, `HungArchiveTest`, `PropagationTest`, `ReadTest`, `SubmitTest` | An exact assertion follows the new rule |
 | The simulator's `Trader`, and the sequencer's `Checker` | A refusal for room, or a loss, is excused only in new runs that fill heaps or destroy two sites |
 
-## Changed since, and not checked by another
+## Later changes, by a second checker
 
-- `StepAsideTest.anIdleLeaderThatIsShortOfRoomTakesASnapshot`, restored above, failed later: four entries came in the second that should have none. Its shard was never idle, as each new subscription
-  adds entries, and it had passed by the luck of its seed. Its subscribers now stay put. Its assertions are the same.
-- New rules for corporate actions, statements and prices changed `DividendTest`, `StockMergerTest`, `PropagationTest`, `BookedOnceTest`, `StatementApiTest`, `OpeningsTest`, `BookerTest`, and the plain models of `RandomJournalTest`.
-- The models of [a week in any order](a-week-in-any-order.md) and of [any venue](any-venue.md) were narrowed after failures, as those pages say.
+Another model that wrote none of the code read each changed or deleted line of the older tests from there on.
+
+| Test | Verdict |
+|---|---|
+| `DividendTest` | **Looser, and restored.** Its refusal of a dividend from before a split went with version 5's rule, but version 4 must still give it in a replay. That is asserted again |
+| `LongCallTest`, `HttpCluster`, `StreamTest`, `MonthIT` | They have every line of 0.4.0's, and only additions. `HttpCluster.post` does not try again |
+| `StepAsideTest.anIdleLeaderThatIsShortOfRoomTakesASnapshot` | As strict. Roaming subscribers add entries, so the shard was not idle. It still asserts that no entry came |
+| `ShardRoomTest`, `RandomJournal`, `OptionAdjustmentTest` | As strict. An exercise that was only flagged now has its exact cash asserted |
+| `ActionsAuditTest` | Its call has another strike, and is confirmed as unadjusted. Every old figure is asserted |
+| `StockMergerTest`, `PropagationTest`, `OpeningsTest` | An exact assertion follows the new rule |
+| `PipelineTest`, `RawVenue`, `Relay`, `LongRepliesTest`, `RestartedNumbersTest`, the callers of `attest` | Only signatures changed |
+| `BookerTest` | A currency pair is now cash. The same 10 euros and the flag are asserted |
+| `BookedOnceTest` | A break of 99 no longer passes for a dividend of 100: both are booked, and the flag is asserted. The old table of flags still runs under version 4 |
+| `StatementApiTest` | **It asserts less, as the product does less.** A dividend's payment that was loaded as cash was taken out by the next statement, and is now flagged until an operator reverses it. The flag, its end and the exact equity are asserted |
+| `PlainShard`, `PlainUnquoted`, `PlainVectors` | They follow new rules, and are still compared exactly. `PlainUnquoted` takes more from the ledger's own `MarkHistory`, so only `MarkHistoryTest` checks that part |
+| The sequencer's `Checker` | Three more checks are off under `allowsLoss`, which only `RecoveryTest` sets, after it has destroyed two sites. That test compares the states at its end |
+| `AnyOrderTest` | Its least share of compared accounts is waived only for a run of one seed. The build runs 300 |
+| [The week's model](a-week-in-any-order.md) | **Narrowed.** No dividend is within 2% of any earlier one, of any stock, and an account of cash alone gets a position of 0. Both step round known issues. Each shape in `KnownFailure` has a week that must fail |
+| [The venue's model](any-venue.md) | **Narrowed** by a wait of 2 s and an allowance of 1% of accounts, which excuse false flags and no wrong figure. What it leaves out are known issues |
 
 ## The testers' checker
 

@@ -49,7 +49,7 @@ calls in flight. Ages are judged as of a call's start, or for the Java client 50
 ages of server-sent events are not judged.
 
 Doubts are staged all along, each on an instrument and accounts of its own in every shard: an undefined instrument, a bust
-before its trade, a rejected report, an altered repeat, a fill far from the mark, an interrupted load, a misprint, a missed
+before its trade, a rejected report, an altered repeat, a fill far from the mark, an interrupted load, a fill from before an opening with no cut-off, a jump that is confirmed, a misprint, a missed
 expiry and a wrong feed. Each has a bystander, which holds the same instrument or is flat in it. One of each kind that makes
 answers incomplete stays open through every fault and the cold start.
 
@@ -189,7 +189,7 @@ that spread to a flat account, would have passed.
 The product passed at the first run. That proved little until a bug was planted: with a restored replica keeping its doubts
 on instruments but not telling its books, the state hashes still agree, and the checker reported 226 findings in 15 s.
 
-Confirmations are not staged. One covers only jumps journaled before its sender's time, so a run with stepped clocks would
+Confirmations were not staged at first. One covers only jumps journaled before its sender's time, so a run with stepped clocks would
 blame the product for doing as documented. `DayIT` confirms a mark. A doubt that makes answers stale is ended at once,
 since while it stands no heartbeat is fresh enough to judge.
 
@@ -286,7 +286,7 @@ load, and two faults damage the index. With look-ups on disk cut out on purpose,
 |---|---|---|
 | Saved, Exact | Numbered fills and executions, by Java and HTTP; the benchmark's final figures by each route, FIX too | Busts, corrections, the seven kept dates and a reshard: the client below. Cash, suspense and closed sources: the simulator only |
 | Ordered, Fresh, Minority, Stream | All but the ages of server-sent events | Power cuts and clock steps: real machines |
-| Honest | Nine kinds of doubt | Silent drop copies: `DarkDropCopyIT` |
+| Honest | Eleven kinds of doubt | Silent drop copies: `DarkDropCopyIT` |
 | Heals | Every fault, within `--patience` | The cases that wait, `attest` and the archive: the simulator and integration tests only |
 
 A throwaway HTTP client sent executions with rising and random ids, repeats, altered repeats, busts and corrections, and compared every outcome and equity

@@ -82,6 +82,7 @@ class BenchTest {
                         .sum());
         assertThat(report.checks().finalAnswers()).isEqualTo(3L * BOOK.accounts());
         assertThat(report.checks().recomputedSamples()).isPositive();
+        assertThat(report.checks().samplesPastHistory()).isZero();
         assertThat(report.leaderChanges()).isNotEmpty();
         assertThat(folder.resolve("scratch")).isEmptyDirectory();
     }

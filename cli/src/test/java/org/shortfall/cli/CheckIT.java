@@ -40,6 +40,7 @@ class CheckIT {
                         "answers recomputed",
                         "answers flagged suspect_mark",
                         "answers flagged rejected_report",
+                        "answers flagged undated_opening",
                         "answers clear of a staged doubt",
                         "doubts ended",
                         "lists of doubts",

@@ -3,6 +3,7 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -13,7 +14,10 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.TimeoutException;
+import org.openqa.selenium.WindowType;
 
 /** Whatever the console shows that is old, partial or overridden says so, and every row can be reached. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -162,6 +166,27 @@ class ConsoleMarksTest {
 
         browser.sees("#health", "STALE: READS HELD UP");
         browser.seesPart("#health-reason", "Close a window");
+    }
+
+    @Test
+    @Order(7)
+    @ExpectedToFail(
+            value = "Each window's stream keeps one of the browser's six connections to a node",
+            withExceptions = {TimeoutException.class, AssertionError.class})
+    void sixWindowsAtOneNodeCanRead() {
+        try (Browser own = new Browser()) {
+            for (int window = 1; window <= 6; window++) {
+                // The sixth may not even finish loading.
+                own.driver.manage().timeouts().pageLoadTimeout(Duration.ofSeconds(window < 6 ? 60 : 5));
+                own.driver.switchTo().newWindow(WindowType.WINDOW);
+                own.open(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/#token=read");
+                own.seesPart("#shortfalls-title", "in shortfall");
+            }
+
+            assertThat(own.driver.executeAsyncScript("""
+                    fetch("v1/accounts/short-1", { headers: { Authorization: "Bearer read" }, signal: AbortSignal.timeout(5000) })
+                        .then(() => "answered", (error) => error.name).then(arguments[0]);""")).isEqualTo("answered");
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
@@ -22,6 +23,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
+import org.shortfall.model.Version;
 
 class DividendTest {
     private static final Dividend TWO_AT_100 = new Dividend("actions", 1, "X", price("2"), 100 * SECOND);
@@ -138,5 +140,16 @@ class DividendTest {
         assertThat(desk.refusal(TWO_AT_100)).contains("X has been settled");
         assertThat(desk.refusal(new Dividend("actions", 2, "ES", 1, 1))).contains("neither a stock nor a bond");
         assertThat(desk.refusal(new Dividend("actions", 3, "Y", 1, 1))).contains("Y is not defined");
+    }
+
+    /** Old journals must replay with their old refusals. */
+    @Test
+    void versionFourRefusesOneFromBeforeASplitThatAnOpeningHas() {
+        Desk old = new Desk(Version.V4, terms("X kind=stock price=50"), account("A", 0));
+        old.send(Split.now("actions", 9, "X", 1, 10, 150 * SECOND));
+        old.clock(200);
+        old.send(new CutOff("A", 160 * SECOND, true, false));
+
+        assertThat(old.refusal(TWO_AT_100)).contains("X has split since the ex time");
     }
 }

@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
@@ -28,6 +29,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Translated;
 
@@ -186,6 +188,42 @@ class ForgettingTest {
         desk.send(new Expiry("ON-F", 0));
         live(16);
         assertThat(List.of(idOf("ON-F"), idOf("F"))).containsOnly(Names.UNKNOWN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A contract that has had another name is kept for good",
+            withExceptions = AssertionError.class)
+    void renamedContractsAreForgottenToo() {
+        int names = 0;
+        while (days < 30) {
+            if (days == 15) {
+                names = desk.rig.ledger.names().instruments().size();
+            }
+            define();
+            saveAll(new SymbolChange(name(days, 0), "RENAMED-" + days));
+            settle();
+        }
+        assertThat(desk.rig.ledger.names().instruments().size()).isEqualTo(names);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A position that is traded flat keeps its room", withExceptions = AssertionError.class)
+    void aFlatPositionGivesItsRoomBack() {
+        List<String> stocks = IntStream.range(0, 500).mapToObj(i -> "S" + i).toList();
+        stocks.forEach(stock -> saveAll(Instrument.stock(stock, price("50"))));
+        stocks.forEach(stock -> tradeFlat("A", stock));
+        saveAll(new Account("B", Method.RULES, BigDecimal.ZERO));
+        long before = stateBytes();
+
+        stocks.forEach(stock -> tradeFlat("B", stock));
+
+        assertThat(stateBytes() - before).as("under a byte for each").isLessThan(stocks.size());
+    }
+
+    private void tradeFlat(String account, String stock) {
+        desk.fill(account, stock, 1, "50", noon(0));
+        desk.fill(account, stock, -1, "50", noon(0));
     }
 
     private void live(int count) {

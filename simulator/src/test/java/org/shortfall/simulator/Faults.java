@@ -1,5 +1,6 @@
 package org.shortfall.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
@@ -72,6 +73,17 @@ final class Faults {
             machine.archiveGoneUntilNs = timeline.nowNs() + aWhile();
             machine.archive.failNextSync();
         });
+        return this;
+    }
+
+    /** Begins with one site dark, until the others have paired by the shipped settings. */
+    Faults afterPairing() {
+        Machine dark = anyMachine();
+        Machine survivor = simulation.machines.get(otherSite(dark));
+        network.isolate(dark.site);
+        simulation.run(11 * SECOND);
+        assertThat(simulation.status(survivor).gauges()).containsEntry("paired", 1L);
+        timeline.after(timeline.between(0, 3 * SECOND), () -> reconnect(dark));
         return this;
     }
 

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Body;
@@ -21,9 +24,14 @@ import org.shortfall.replica.inputs.Submission;
 import org.shortfall.replica.peers.Topic;
 
 /** Each policy under bulk traffic, with a real node's bounds, links of a given bandwidth and a cost for each fill. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4})
 class FlowControlTest {
     private static final int CAPACITY_PER_MS = 200;
     private static final long COST_NS = MS / CAPACITY_PER_MS;
+
+    @Parameter
+    long seed;
 
     @Test
     void twiceWhatTheLedgersCanTakeGoesAtTheirRateAndMakesNothingStale() {
@@ -202,8 +210,8 @@ class FlowControlTest {
     }
 
     /** No answer may be stale at any site that clients use. */
-    private static void play(Consumer<Scenario> script) {
-        Scenario.playAtFullSize(s -> {
+    private void play(Consumer<Scenario> script) {
+        Scenario.playAtFullSize(seed, s -> {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
             s.run(300);
             s.judge.startCounting();

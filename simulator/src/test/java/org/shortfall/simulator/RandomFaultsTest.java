@@ -40,6 +40,11 @@ class RandomFaultsTest {
         requireNoFailure(Math.ceilDiv(SEEDS, 20), seed -> run(new Simulation(seed, true), UnaryOperator.identity()));
     }
 
+    @Test
+    void alsoInAPairThatTheShippedSettingsFormed() {
+        requireNoFailure(Math.ceilDiv(SEEDS, 40), seed -> run(new Simulation(seed, true), Faults::afterPairing));
+    }
+
     private static void requireNoFailure(long seeds, LongConsumer run) {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         LongStream.range(FIRST, FIRST + seeds)

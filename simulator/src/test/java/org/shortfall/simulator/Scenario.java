@@ -46,7 +46,11 @@ final class Scenario {
     }
 
     static void playAtFullSize(Consumer<Scenario> script) {
-        play(new Scenario(new Simulation(1, true)), script);
+        playAtFullSize(1, script);
+    }
+
+    static void playAtFullSize(long seed, Consumer<Scenario> script) {
+        play(new Scenario(new Simulation(seed, true)), script);
     }
 
     private static void play(Scenario scenario, Consumer<Scenario> script) {

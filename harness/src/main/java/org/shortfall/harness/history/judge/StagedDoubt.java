@@ -1,6 +1,7 @@
 package org.shortfall.harness.history.judge;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
@@ -44,6 +46,8 @@ public final class StagedDoubt {
         ALTERED_REPEAT(Reason.Cause.CONFLICT, false),
         FILL_FAR_FROM_THE_MARK(Reason.Cause.SUSPECT_FILL, false),
         INTERRUPTED_LOAD(Reason.Cause.HALF_LOADED, false),
+        FILL_BEFORE_AN_UNDATED_OPENING(Reason.Cause.UNDATED_OPENING, false),
+        CONFIRMED_JUMP(Reason.Cause.SUSPECT_MARK, true),
         MISPRINT(Reason.Cause.SUSPECT_MARK, true),
         MISSED_EXPIRY(Reason.Cause.UNSETTLED_EXPIRY, true),
         WRONG_FEED(Reason.Cause.NEVER_PRICED, true);
@@ -66,6 +70,9 @@ public final class StagedDoubt {
 
     private static final long PRICE = 100 * Decimals.ONE;
     private static final BigDecimal AMPLE_CASH = BigDecimal.valueOf(1_000_000);
+
+    /** Longer than any run, outage or step of a clock. */
+    private static final long LONG_NS = Duration.ofDays(2).toNanos();
 
     private final Script script;
     private final String name;
@@ -100,7 +107,9 @@ public final class StagedDoubt {
         List<Input> inputs = new ArrayList<>(List.of(terms(name, Instrument.MANUAL_FEED)));
         for (Party party : parties) {
             // An outage can hold the opening up until after the time that its fills are given.
-            inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
+            if (script != Script.FILL_BEFORE_AN_UNDATED_OPENING) {
+                inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
+            }
             inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
         }
         for (Party party : parties) {
@@ -126,7 +135,10 @@ public final class StagedDoubt {
             case ALTERED_REPEAT -> forSubjects(subject -> fill(subject, name, PRICE + 1));
             case FILL_FAR_FROM_THE_MARK -> forSubjects(subject -> fill(subject, name, 20 * PRICE));
             case INTERRUPTED_LOAD -> forSubjects(subject -> new LoadNotice(subject.account, timeNs, false));
-            case MISPRINT -> List.of(new Tick(name, 10 * PRICE, timeNs - 1));
+            case FILL_BEFORE_AN_UNDATED_OPENING ->
+                forSubjects(subject ->
+                        new Fill(name, subject.shard, subject.account, "", name, 1, PRICE, timeNs - LONG_NS));
+            case MISPRINT, CONFIRMED_JUMP -> List.of(new Tick(name, 10 * PRICE, timeNs - 1));
             case MISSED_EXPIRY -> List.of(terms(name, Instrument.MANUAL_FEED).withExpiry(today().minusDays(3)));
             case WRONG_FEED -> List.of(terms(name, TickScript.feedName(TickScript.STEADY_FEED)));
         };
@@ -142,6 +154,9 @@ public final class StagedDoubt {
             case FILL_FAR_FROM_THE_MARK ->
                 forSubjects(subject -> new FillBust(name + "-desk", subject.shard, fill(subject, name, 20 * PRICE)));
             case INTERRUPTED_LOAD -> forSubjects(subject -> new LoadNotice(subject.account, timeNs, true));
+            case FILL_BEFORE_AN_UNDATED_OPENING ->
+                forSubjects(subject -> CutOff.ofOpening(subject.account, timeNs - LONG_NS - 1));
+            case CONFIRMED_JUMP -> List.of(new PriceConfirmation(name, "check", "staged", timeNs + LONG_NS));
             case MISPRINT -> List.of(new Tick(name, PRICE, timeNs));
             case MISSED_EXPIRY -> List.of(new Expiry(name, PRICE));
             case WRONG_FEED -> List.of(terms(name, Instrument.MANUAL_FEED));
@@ -153,7 +168,8 @@ public final class StagedDoubt {
         return reason.cause() == script.cause
                 && switch (script) {
                     case INTERRUPTED_LOAD -> !reason.input().isEmpty();
-                    case MISPRINT, MISSED_EXPIRY, WRONG_FEED ->
+                    case FILL_BEFORE_AN_UNDATED_OPENING -> true;
+                    case MISPRINT, CONFIRMED_JUMP, MISSED_EXPIRY, WRONG_FEED ->
                         reason.instrument().equals(name);
                     case UNDEFINED_INSTRUMENT -> reason.instrument().equals(undefined());
                     case BUST_BEFORE_ITS_TRADE, REJECTED_REPORT, ALTERED_REPEAT, FILL_FAR_FROM_THE_MARK ->
