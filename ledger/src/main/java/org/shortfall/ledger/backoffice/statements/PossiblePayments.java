@@ -24,6 +24,9 @@ public record PossiblePayments(Sections state, Effects effects) {
     /** An account's input is compared with only so many of its latest postings of each kind. */
     private static final int MOST_TRIED = 64;
 
+    /** They are sought among so many, as most postings of a busy account are fees. */
+    private static final int MOST_SEARCHED = 1024;
+
     /** Earlier versions store none. */
     public @Nullable Purpose kept(@Nullable Purpose purpose) {
         return state.history.isKept() ? purpose : null;
@@ -39,7 +42,7 @@ public record PossiblePayments(Sections state, Effects effects) {
         }
         payment(cash).forEach(payment -> {
             ask(payment, state.dividends.payers());
-            amendments(state.postings.of(cash.account()))
+            amendments(latestOf(cash.account()))
                     .limit(MOST_TRIED)
                     .forEach(amended -> doubtIfChanged(amended, List.of(payment)));
         });
@@ -71,7 +74,7 @@ public record PossiblePayments(Sections state, Effects effects) {
             effects.toHolders(new BookEffect.EarlierPayments(
                     since, state.statedActions.doubt(Reason.Cause.DIVIDEND_TWICE, instrument, exTimeNs)));
             amendments(state.postings.since(exTimeNs))
-                    .filter(amended -> amended.trade().timeNs() < exTimeNs && state.ownership.owns(amended.account()))
+                    .filter(amended -> isPaidBy(amended, instrument) && state.ownership.owns(amended.account()))
                     .forEach(amended -> doubtIfChanged(amended, paymentsOf(amended.account()), instrument, exTimeNs));
         }
     }
@@ -93,11 +96,9 @@ public record PossiblePayments(Sections state, Effects effects) {
 
     /** A bank may have paid on the trade as it stood at any moment since the ex time, so the size of the cash says nothing. */
     private void doubtIfChanged(Amended amended, List<Payment> payments, int payer, long exTimeNs) {
-        int traded = amended.trade().instrument();
         int currency = state.instruments.get(payer).terms().currency();
         Accrual accrual = new Accrual(exTimeNs, payer);
-        if ((traded == payer || state.names.instruments().survivor(traded) == payer)
-                && amended.trade().timeNs() < exTimeNs
+        if (amended.trade().timeNs() < exTimeNs
                 && exTimeNs <= amended.timeNs()
                 && payments.stream()
                         .anyMatch(cash -> cash.currency() == currency && accrual.mayBeUnpaidAt(cash.timeNs()))) {
@@ -108,7 +109,16 @@ public record PossiblePayments(Sections state, Effects effects) {
     }
 
     private List<Payment> paymentsOf(int account) {
-        return payments(state.postings.of(account)).limit(MOST_TRIED).toList();
+        return payments(latestOf(account)).limit(MOST_TRIED).toList();
+    }
+
+    private Stream<Posting> latestOf(int account) {
+        return state.postings.of(account).limit(MOST_SEARCHED);
+    }
+
+    private boolean isPaidBy(Amended amended, int payer) {
+        int traded = amended.trade().instrument();
+        return traded == payer || state.names.instruments().survivor(traded) == payer;
     }
 
     private static Stream<Amended> amendments(Stream<Posting> postings) {
