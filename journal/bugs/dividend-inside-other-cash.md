@@ -1,8 +1,9 @@
-# A dividend's payment that is netted with something else counts twice (open)
+# A dividend's payment that was netted with a fee counted twice, and a deposit passed for one
 
-- **Found by:** the developer who fixed the plain case (a model).
-- **How it shows:** A payment of 20,000 is loaded as cash less a fee of 25. Equity is 259,975 for 239,975, and statements then seem to lack just the dividend.
-- **Cause:** A cash movement says nothing of what it is for, so only its amount can be compared.
-- **What was tried:** The amount itself, the sum of all unpaid dividends, and whole rates of tax are recognised. Flagging any credit while a dividend is
-  unpaid would flag most deposits of any account that holds many stocks. A fix needs the movement to state its purpose.
-- **Test:** `faults/office/dividend_inside_other_cash.py`, which is expected to fail.
+- **Found by:** the developer who fixed the plain case (a model), and the property test of a week in random orders, which a model wrote.
+- **How it showed:** A payment of 20,000 was loaded as cash less a fee of 25. Equity was 259,975 for 239,975. A true deposit of 60 beside a dividend of 80 was flagged.
+- **Cause:** A cash movement said nothing of what it was for, and only 32 exact amounts were taken for a payment.
+- **Fix:** It has a `purpose`. Without one, any amount from half to twice a dividend is doubted. [What cash is for](../what-cash-is-for.md) has the options.
+- **Test:** `MayBeStatedTest.cashOfADividendsAmountIsFlaggedWhicheverComesFirst`, `aStatedPurposeDecidesWhateverTheAmount` and `onePaymentMayBeOfSeveralDividends`.
+- **Cost:** A new optional field. A sender that leaves it out has more of its deposits flagged than before.
+- **Left:** A payment that is the lesser part of cash with no purpose: [no sign](no-sign-in-the-back-office.md).

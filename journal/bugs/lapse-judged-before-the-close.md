@@ -6,4 +6,4 @@
 - **Fix:** A loaded price that may be the last day's close has it judged again. The lots are opened again from what each account held at the settlement, or closed if the close is out of the money. A late settlement also looks at the mark of its own day.
 - **Test:** `OptionSettlementTest.aCloseThatComesAfterTheLapseOpensItsPositionsAgain`, and the two tests after it.
 - **What failed:** Refusing to settle on an old mark misses a price from noon of the same day.
-- **Left:** A feed's ticks after the settlement, and a close that is older than the mark in force, don't judge it again.
+- **Then:** A feed's tick does the same if it is dated before the settlement came. A later one is the evening's trading, and would open lapses on every expiry day. After a split the close was the last price of the old shares, which may be a later day's or an estimate, so the history of the mark now counts too. A later day's price no longer opens an option that was settled at its value. The tests are `aFeedsTickJudgesALapseAgainOnlyIfItWasLate` and the two after it.

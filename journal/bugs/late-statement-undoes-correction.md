@@ -5,5 +5,5 @@
 - **Cause:** The gateway compared and booked without asking whether its caller still waited.
 - **Fix:** It asks after each comparison. An adjustment names the position of its comparison, so a statement that the caller books afterwards voids it.
 - **Test:** `StatementApiTest.aStatementWhoseCallerHasGoneBooksNothing`.
-- **Still open:** A later statement with no breaks voids nothing, so one that was given up after its comparison can still land: `faults/operator/late_statement_beats_one_with_no_breaks.py`.
+- **Then:** A later statement with no breaks sent no adjustment, and so voided nothing. A second tester (a model) showed that. Its cut-off now does, also when it is a repeat: `MayBeStatedTest.aStatementWithNoBreaksVoidsTheComparisonOfAnEarlierOne`.
 - **Cost:** None. A stamp for each account was considered, and is not needed.

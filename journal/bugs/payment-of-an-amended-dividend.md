@@ -1,7 +1,9 @@
-# A dividend's payment counts twice if an amendment has changed the dividend (open)
+# A dividend's payment counted twice if an amendment had changed the dividend
 
-- **Found by** a property test of a week in random orders, written by a model.
-- **Showed** as cash that was 60 off, with no flag. The bank paid on 100 shares, the trade was corrected to 50, and the payment was then loaded as cash, which the manual says not to do.
-- **Cause.** A payment is recognised only by its amount, and an account keeps only what the dividend comes to now.
-- **Not fixed.** It needs each former amount in the account's stored state, and no attempt was made. Flagging any cash after an amended dividend would flag ordinary wires. The next statement finds it as a break.
-- **Test.** `KnownFailure` in the order test, which must still fail.
+- **Found by:** the property test of a week in random orders, which a model wrote.
+- **How it showed:** Cash was 60 off, with no flag. The bank paid on 100 shares, the trade was corrected to 50, and the payment was then loaded as cash.
+- **Cause:** A payment was recognised only by its amount, and an account keeps only what the dividend comes to now.
+- **Fix:** Once a bust or correction has crossed an ex time, any cash with no purpose in that currency may be the payment. No former amount is kept: corrections that come out of order skip some.
+- **Test:** `MayBeStatedTest.aBustedTradesDividendMayHaveBeenPaidWhicheverComesLast`.
+- **Wrong guess:** The cash for an exercise's fraction had no purpose, and raised the flag in the manual's order. It now has one, and so have FIX charges.
+- **Cost:** It looks at an account's latest 1,024 postings, among the shard's latest 65,536.

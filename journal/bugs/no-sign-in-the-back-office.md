@@ -1,0 +1,18 @@
+# Six wrong figures of the back office of which the cluster has no sign
+
+These are open. In each, a second firm sends the very same inputs on an ordinary day, and its figure is right. The cluster is a function of its inputs, so it must give
+both the same answer: either the first is wrong with no flag, or the ordinary day is flagged or refused. Models found them all.
+
+| The firm whose figure is wrong | The ordinary day with the same inputs | What avoids it | Expected to fail |
+|---|---|---|---|
+| It has loaded an account's cash of 510,000, and its short positions are still to come | A client has only cash. [Flagging that was tried](opening-credit-looks-complete.md). A flag that ends with time or with another account's positions would still be on each such account when it is first read | Load the positions first: they wait in suspense, and flag the account | `faults/options/opening_credit_looks_complete.py` |
+| Cash of 5,100 with no purpose is a wire of 5,000 and a dividend of 100 | A wire of 5,100 comes while that dividend is unpaid | Give `purpose` | `MayBeStatedTest.aPaymentMayBeASmallPartOfCashWithNoPurpose` |
+| A statement lacks a dividend of 100, and has a deposit of 100 that nobody sent | The dividend has been paid, and the statement agrees | Send each deposit. The statement after the pay date books it | `MayBeStatedTest.soMayCashThatNeverComes` |
+| An opening with no cut-off has a split that is then sent with no time, and no price has come since | The split takes effect as it is sent, as a row with no time means | Give either its time. [The next price flags it](undated-split-meets-new-opening.md) | `ActionOrderTest.soDoesTheSplitItself` |
+| A call at 100 is settled at 32 for 30, with its stock's last tick at 130 | The official fixing was 132, as a closing auction or a morning's fixing differs from the last tick | Check the clearing house's file. The next statement shows the cash | `OptionSettlementTest.aMisprintNearTheRightPriceIsRefusedOrFlagged` |
+| A dividend of 2% is special, and its row has no `type` | It is the regular yearly dividend, and no option is adjusted | Give `type`, or load the adjustment, which applies without it | `ActionOrderTest.aSpecialDividendThatDoesNotSaySoCallsForTerms` |
+
+## One that is no bug
+
+A fill that comes between `export --positions` and `export --cash` is in only one of them. They are two reads, and each is right for its own moment: the manual says
+"each shard at one tag" of one export, and promises nothing of two. With the same `--at` time both are as of that cut-off, and the manual now says so.
