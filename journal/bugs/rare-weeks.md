@@ -8,3 +8,6 @@ The property test of a week in random orders, which a model wrote, found each. `
 | 36220 | An account bought and sold an option on a stock whose merger was disputed, with no flag | Only earlier holders of the options were tied to the dispute | Later traders are too |
 | 24745, 25309, 52828 | An exercise or a mark was wrong after a split had come behind a later adjustment | Any further adjustment ended the flag, though the option's history stays out of order | All who have held it are flagged `late_split` until it is confirmed. Flagging only the deliveries and the mark of that moment missed a price that came later |
 | 32161, 32763 | An option's true quote was suspect after a merger | The merger dropped its trusted quote, so its catching up looked like a jump | A merger keeps that quote |
+
+A run with more statements, amendments and payments found one more. A stock's last price before a split came after its cash merger, and was passed over, so a fraction was paid 1.80 too much.
+It now counts: `LateStatementTest.aLatePriceDecidesAFractionOfAStockThatHasBeenSettled`.

@@ -183,6 +183,57 @@ class LateStatementTest {
                         new Event.Amendment(FRIDAY, TUESDAY, 0, 1, false)));
     }
 
+    @Test
+    void itMayHaveACorrectionThatCameOnlyAfterItsTradesBust() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(WEDNESDAY + " amendment", THURSDAY + " statement"),
+                        opening("AAA"),
+                        new Event.Trade(TUESDAY, "ASH", "", "BBB", 100, 0, Event.Route.EXECUTION),
+                        new Event.Amendment(WEDNESDAY, TUESDAY, 100, 8, false),
+                        statement(THURSDAY),
+                        new Event.Amendment(FRIDAY, TUESDAY, 0, 1, false)));
+    }
+
+    @Test
+    void itMayHaveTheLateSettlementOfATradeThatWasBustedSince() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(WEDNESDAY + " expiry of FUT", THURSDAY + " statement"),
+                        opening("AAA"),
+                        new Event.Trade(TUESDAY, "ASH", "", "FUT", -3, 5, Event.Route.NUMBERED),
+                        new Event.Expiry(WEDNESDAY, "FUT", true),
+                        statement(THURSDAY),
+                        new Event.Amendment(FRIDAY, TUESDAY, 0, 1, false)));
+    }
+
+    @Test
+    void aPaymentMayBeOfATradeThatWasCorrectedWhileItWaited() {
+        assertEnds(
+                Verdict.Kind.FLAGGED,
+                late(
+                        List.of(THURSDAY + " payment to ASH", MONDAY_NIGHT + " account"),
+                        opening("BBB"),
+                        purchase(TUESDAY, "AAA", 100),
+                        new Event.Dividend(WEDNESDAY, "AAA", 10, 0),
+                        new Event.Payment(THURSDAY, WEDNESDAY),
+                        new Event.Amendment(FRIDAY, TUESDAY, 50, 1, false)));
+    }
+
+    @Test
+    void aLatePriceDecidesAFractionOfAStockThatHasBeenSettled() {
+        assertEnds(
+                Verdict.Kind.RIGHT,
+                late(
+                        List.of(TUESDAY + " price"),
+                        opening("AAA"),
+                        new Event.Price(TUESDAY, "AAA", -18, false),
+                        new Event.Split(WEDNESDAY, "AAA", 1, 2),
+                        new Event.CashMerger(THURSDAY, "AAA")));
+    }
+
     private static void assertEnds(Verdict.Kind kind, Week week) {
         assertThat(Verdict.of(week)).singleElement().returns(kind, Verdict::kind);
     }

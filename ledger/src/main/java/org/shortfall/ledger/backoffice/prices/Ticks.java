@@ -281,12 +281,18 @@ public final class Ticks {
         return state.doubts.isInForce() ? SuspectMarks.periodAt(timeNs) : UNJUDGED;
     }
 
-    /** An expiry is final, so later ticks do not even change what the instrument's splits have paid. */
+    private boolean paysFractionsOnceSettled(int id, SplitHistory history, long timeNs) {
+        return history.eraAt(timeNs) != history.presentEra()
+                && !instruments.isOption(id)
+                && state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER);
+    }
+
+    /** An expiry is final, but a late price of a stock's old shares still decides what its split paid for fractions. */
     private boolean takeInItsEra(int id, long price, long timeNs, BiConsumer<Integer, Adjustment> change) {
         Adjustment adjustment = adjustments.of(id);
         SplitHistory history = adjustment.splits();
         if (history == null
-                || adjustment.settlement() != null
+                || (adjustment.settlement() != null && !paysFractionsOnceSettled(id, history, timeNs))
                 || !history.isLatestOfItsEra(Quote.seen(price, timeNs))) {
             return false;
         }

@@ -176,13 +176,14 @@ public final class LaterPostings implements PostingSink {
         }
     }
 
-    /** A statement then has a fraction, a multiplier or an unpaid dividend that depends on whether it allows for an amendment. */
+    /** A statement then has a fraction, a multiplier, a settlement or an unpaid dividend that depends on whether it allows for an amendment. */
     private boolean hasHadActionSince(Traded trade) {
         return IntStream.of(trade.instrument(), names.survivor(trade.instrument()))
                 .anyMatch(id -> {
                     SplitHistory splits = adjustmentOf(id).splits();
                     PaidDividends paid = dividends.get(id);
-                    return (splits != null && splits.eraAt(trade.timeNs()) != splits.presentEra())
+                    return (adjustmentOf(id).settlement() != null && !wasSettled(id))
+                            || (splits != null && splits.eraAt(trade.timeNs()) != splits.presentEra())
                             || (paid != null && paid.totals().latestNs() > trade.timeNs());
                 });
     }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -37,6 +38,9 @@ public record StatedTrades(Sections state) {
             if (booked != null && state.suspense.holdsLike(booked)) {
                 state.undated.amendedInSuspense(account, timeNs);
             }
+            if (booked == null || state.suspense.holdsLike(booked)) {
+                noteUnbooked(account, root.original());
+            }
             return false;
         }
         boolean isWithheld =
@@ -52,6 +56,18 @@ public record StatedTrades(Sections state) {
             state.doubts.raise(account, reason.withDetail(Wording.MAY_BE_IN_STATEMENT, reason.detail()));
         }
         return isWithheld;
+    }
+
+    /** The trade waits, or has been busted, so its amendment books nothing. A statement or a dividend's payment may still have that state. */
+    private void noteUnbooked(int account, Trade trade) {
+        int instrument = instrumentOf(trade);
+        if (state.history.isKept() && state.instruments.isListed(instrument)) {
+            Traded nothing =
+                    new Traded(account, state.names.books().intern(trade.book()), instrument, 0, 0, trade.timeNs());
+            Amended amended = new Amended(nothing, state.postings.presentNs());
+            state.postings.add(amended);
+            state.payments.amended(amended);
+        }
     }
 
     /**
