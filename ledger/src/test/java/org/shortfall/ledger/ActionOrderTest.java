@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.FillBust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.call;
 import static org.shortfall.ledger.ContractDesk.doubts;
@@ -365,6 +366,21 @@ class ActionOrderTest {
                 .contains("over 32 splits");
 
         assertThat(doubts(desk, "C")).containsExactly(REJECTED_REPORT);
+    }
+
+    @Test
+    void soIsItsBust() {
+        Fill old = new Fill("early", 1, "C", "", "X", 7, price("100"), 10 * SECOND);
+        Fill later = new Fill("early", 2, "B", "", "X", 7, price("100"), 11 * SECOND);
+        desk.rig.apply(old, later);
+        for (int i = 1; i <= 33; i++) {
+            desk.send(split(i, 999, 1000, 10 + i, 100));
+        }
+
+        assertThat(desk.send(new FillBust("desk", 2, later))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.refusal(new FillBust("desk", 1, old))).contains("over 32 splits");
+
+        assertThat(doubts(desk, "C")).contains(REJECTED_REPORT);
     }
 
     @Test

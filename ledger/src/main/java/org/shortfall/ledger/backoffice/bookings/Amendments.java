@@ -95,6 +95,10 @@ final class Amendments {
                     ? repeats.askFor(numbered, bookings.fingerprint(numbered.fill()))
                     : repeats.unchecked(numbered);
         }
+        if (target instanceof Found found && isTooOld(found.root.booked())) {
+            stated.forget(amendment);
+            return repeats.refuse(amendment.id(), amendment, Trades.TOO_OLD);
+        }
         if (suspense.isFull() && !(target instanceof Found found && addsNoWait(amendment, found))) {
             return repeats.refuse(amendment.id(), amendment, Suspense.FULL);
         }
@@ -306,6 +310,10 @@ final class Amendments {
                         found.rank.next(numbered.sequence(), numbered.source()));
             case ExecutionBust _, FillBust _ -> null;
         };
+    }
+
+    private boolean isTooOld(@Nullable Trade booked) {
+        return booked != null && bookings.isTooOld(bookings.instrumentOf(booked), booked.timeNs());
     }
 
     private static boolean isForgotten(Trade trade) {
