@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.FillBust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.call;
 import static org.shortfall.ledger.ContractDesk.doubts;
@@ -37,6 +36,7 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
