@@ -29,6 +29,10 @@ public record Dividend(
         this(source, sequence, instrument, amount, exTimeNs, false);
     }
 
+    public Dividend asSpecial() {
+        return new Dividend(source, sequence, instrument, amount, exTimeNs, true);
+    }
+
     public NumberedId id() {
         return new NumberedId(source, sequence);
     }

@@ -35,6 +35,11 @@ public enum RuleChange {
 
     // Copies and limits.
     DISMISSALS_END_NO_LATER_GAP(V5, "A dismissal does not end a gap or a recovery that opened after it was given."),
+    CARRIED_WITH_THEIR_ACTIONS(
+            V5, "A carried input names the actions that it allows for, and waits at a shard that has lost one."),
+    CONFIRMED_PRICES_ARE_CARRIED(
+            V5, "A confirmation of a jump tells every shard the price that is trusted, and ends no other doubt."),
+    DIVIDENDS_BECOME_SPECIAL(V5, "A dividend that is sent again as special becomes so."),
     CARRIED_TOKENS_REPLACE(V5, "A token that the deciding shard issues ends one of that name which it had lost."),
     RECOVERIES_ARE_JOURNALED(
             V5, "A recovery that may have lost inputs is journaled, ends all tokens and marks every answer."),

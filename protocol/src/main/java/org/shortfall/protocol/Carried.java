@@ -18,17 +18,26 @@ import org.shortfall.model.Version;
  * @param after the batch that must be taken first, or 0 if the origin has no earlier one left to send
  * @param version what the inputs meant at their origin. They wait until they would mean the same here
  * @param acceptedMicros when its origin accepted it. Before version 5 that is the number, which a fast clock leaves ahead
+ * @param included oldest first for each input
  */
-public record Carried(int origin, long number, long after, Version version, long acceptedMicros, List<Input> inputs)
+public record Carried(
+        int origin,
+        long number,
+        long after,
+        Version version,
+        long acceptedMicros,
+        List<Input> inputs,
+        List<IncludedAction> included)
         implements Body {
     public Carried(int origin, long number, long after, Version version, List<Input> inputs) {
-        this(origin, number, after, version, number, inputs);
+        this(origin, number, after, version, number, inputs, List.of());
     }
 
     public Carried {
         acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? acceptedMicros : number;
         Limits.whole("the number of carried inputs", inputs.size(), 1, Records.MAX_INPUTS);
         inputs = List.copyOf(inputs);
+        included = version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS) ? List.copyOf(included) : List.of();
         if (!inputs.stream().allMatch(FirmOrder::isCarried)) {
             throw new InvalidInputException("only firm-wide inputs are carried between shards");
         }
@@ -40,7 +49,11 @@ public record Carried(int origin, long number, long after, Version version, long
 
     /** The same, as the oldest of its origin's outbox. A shard that has lost an earlier one can never get that again. */
     public Carried asOldest() {
-        return new Carried(origin, number, 0, version, acceptedMicros, inputs);
+        return new Carried(origin, number, 0, version, acceptedMicros, inputs, included);
+    }
+
+    public List<IncludedAction> includedIn(int input) {
+        return included.stream().filter(action -> action.input() == input).toList();
     }
 
     @Override
@@ -55,6 +68,9 @@ public record Carried(int origin, long number, long after, Version version, long
             out.varint(acceptedMicros);
         }
         out.bytes(Smile.encode(inputs.toArray(Input[]::new)));
+        if (version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS)) {
+            out.bytes(Smile.encode(included.toArray(IncludedAction[]::new)));
+        }
     }
 
     static Carried read(ByteReader in) {
@@ -63,6 +79,10 @@ public record Carried(int origin, long number, long after, Version version, long
         long after = in.varint();
         Version version = Activation.read(in).version();
         long acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? in.varint() : number;
-        return new Carried(origin, number, after, version, acceptedMicros, Smile.decodeList(in.bytes(), Input.class));
+        List<Input> inputs = Smile.decodeList(in.bytes(), Input.class);
+        List<IncludedAction> included = version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS)
+                ? Smile.decodeList(in.bytes(), IncludedAction.class)
+                : List.of();
+        return new Carried(origin, number, after, version, acceptedMicros, inputs, included);
     }
 }

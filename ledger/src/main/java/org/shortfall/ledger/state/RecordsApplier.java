@@ -2,7 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.util.BitSet;
 import java.util.Queue;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Bookings;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -215,8 +215,7 @@ public final class RecordsApplier {
     /** A batch that is not the next changes nothing, but takes its positions like any repeat. */
     void take(Carried batch, Verdicts verdicts) {
         if (state.propagation.isNext(batch) && state.versions.has(batch.version())) {
-            state.propagation.take(
-                    batch, () -> judgeEach(batch, input -> applyCarried(input, batch.acceptedNs()), verdicts));
+            state.propagation.take(batch, () -> judgeEach(batch, i -> applyCarried(batch, i), verdicts));
         } else {
             judgeEach(batch, _ -> Verdict.DUPLICATE, verdicts);
         }
@@ -231,15 +230,22 @@ public final class RecordsApplier {
         adjuster.reach(timeNs);
     }
 
-    private Verdict applyCarried(Input input, long acceptedNs) {
-        reach(acceptedNs);
-        return applyOrRefuse(new OwnShares(state, acceptedNs).of(input));
+    private Verdict applyCarried(Carried batch, int index) {
+        reach(batch.acceptedNs());
+        Input input = batch.inputs().get(index);
+        return state.lostActions.holds(input, batch.includedIn(index), this::dispatch)
+                ? Verdict.SAVED
+                : applyInOwnShares(input);
     }
 
-    private void judgeEach(Carried batch, Function<Input, Verdict> judge, Verdicts verdicts) {
+    private Verdict applyInOwnShares(Input carried) {
+        return applyOrRefuse(new OwnShares(state, state.arrivals.nowNs()).of(carried));
+    }
+
+    private void judgeEach(Carried batch, IntFunction<Verdict> judge, Verdicts verdicts) {
         for (int i = 0; i < batch.inputCount(); i++) {
             state.progress.nextInput();
-            verdicts.set(i, judge.apply(batch.inputs().get(i)), Names.UNKNOWN);
+            verdicts.set(i, judge.apply(i), Names.UNKNOWN);
             retryReleased();
         }
     }
@@ -331,6 +337,7 @@ public final class RecordsApplier {
 
     private void placeReleased() {
         for (Need need = met.poll(); need != null; need = met.poll()) {
+            state.lostActions.met(need, this::applyInOwnShares);
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {
                     case Trade trade -> {

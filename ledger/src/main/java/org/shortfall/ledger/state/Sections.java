@@ -12,6 +12,7 @@ import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.definitions.ExpiredInstruments;
 import org.shortfall.ledger.backoffice.definitions.ReplacedRates;
 import org.shortfall.ledger.backoffice.firm.IssuedTokens;
+import org.shortfall.ledger.backoffice.firm.LostActions;
 import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
@@ -95,6 +96,7 @@ public final class Sections {
     public final Splits splits;
     public final Arrivals arrivals;
     public final Disputes disputes = new Disputes(this);
+    public final LostActions lostActions = new LostActions(this);
     public final UndatedFills undatedFills = new UndatedFills(this);
     public final EstimatedFractions fractions;
     public final UnadjustedOptions unadjusted;
@@ -199,6 +201,7 @@ public final class Sections {
         sections.put(Part.ARRIVALS, arrivals);
         sections.put(Part.DISPUTES, disputes.raised);
         sections.put(Part.OPEN_DISPUTES, disputes);
+        sections.put(Part.LOST_ACTIONS, lostActions);
         sections.put(Part.GIVEN_SPANS, undatedFills.spans);
         sections.put(Part.FORMER_NAMES, names.instruments().formerOwners);
         sections.put(Part.UNADJUSTED_OPTIONS, unadjusted);

@@ -2,25 +2,36 @@ package org.shortfall.ledger.backoffice.firm;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.DisputedAction;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.PriceOverride;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
+import org.shortfall.protocol.IncludedAction;
 
 /** Gathers what the other shards must get of one batch of records: its firm-wide inputs that hold here. */
 public final class Acceptance {
+    /** A backup is days old, and no instrument has more actions in that time. */
+    private static final int MOST_INCLUDED = 6;
+
     private final Sections state;
     private final boolean toCarry;
     private final int shard;
     private final List<Input> inputs = new ArrayList<>();
+    private final List<IncludedAction> included = new ArrayList<>();
     private boolean anyHolds;
 
     /** Without {@code toCarry} it gathers nothing. */
@@ -42,23 +53,69 @@ public final class Acceptance {
      */
     public void add(Input input, Verdict verdict) {
         List<DisputedAction> disputes = state.disputes.takeNew();
+        List<Dividend> madeSpecial = state.payer.takeMadeSpecial();
         if (!toCarry) {
             return;
         }
-        Input carried = FirmOrder.isCarried(input) && verdict.holds() ? asCarried(input) : null;
+        Input carried = FirmOrder.isCarried(input) && verdict.holds() ? asCarried(input, verdict) : null;
         List<Split> pair = carried instanceof Split split ? state.splitAgreement.pairToCarry(split) : List.of();
+        if (carried instanceof Split split && verdict.outcome() == Outcome.DUPLICATE) {
+            addOverrideBefore(split);
+        }
         int from = inputs.size();
         addSplitsInEffect();
         if (!pair.isEmpty()) {
             inputs.addAll(pair);
         } else if (carried != null && !inputs.subList(from, inputs.size()).contains(carried)) {
+            noteActionsIn(carried);
             inputs.add(carried);
         }
         inputs.addAll(disputes);
-        anyHolds |= carried != null || !disputes.isEmpty();
+        inputs.addAll(madeSpecial);
+        anyHolds |= carried != null || !disputes.isEmpty() || !madeSpecial.isEmpty();
     }
 
-    private Input asCarried(Input input) {
+    /** The next input's figures bear no time, and are in this shard's present shares. */
+    private void noteActionsIn(Input carried) {
+        String name = switch (carried) {
+            case Instrument _, InstrumentChange _, Scenarios _, Expiry _ ->
+                FirmOrder.instrumentOf(carried).orElseThrow();
+            default -> null;
+        };
+        if (name != null && hasSplit(name)) {
+            List<Conversion> all =
+                    state.adjustments.of(state.names.instruments().id(name)).conversions();
+            for (Conversion each : all.subList(Math.max(0, all.size() - MOST_INCLUDED), all.size())) {
+                included.add(new IncludedAction(inputs.size(), each.effectiveNs(), each.before(), each.stated()));
+            }
+        }
+    }
+
+    /** A shard that has lost both must pay the split's fractions at the override, as this one did. */
+    private void addOverrideBefore(Split split) {
+        PriceOverride standing = standingOverride(split.instrument());
+        if (standing != null && standing.timeNs() < split.effectiveNs()) {
+            inputs.add(standing);
+        }
+    }
+
+    private @Nullable PriceOverride standingOverride(String name) {
+        return state.versions.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS)
+                ? state.adjustments.of(state.names.instruments().id(name)).override()
+                : null;
+    }
+
+    /** A repeat has the time of its sending, which may put it on the other side of a split. */
+    private PriceOverride asCarried(PriceOverride repeat) {
+        PriceOverride standing = standingOverride(repeat.instrument());
+        return standing != null
+                        && standing.operator().equals(repeat.operator())
+                        && standing.reason().equals(repeat.reason())
+                ? standing
+                : repeat;
+    }
+
+    private Input asCarried(Input input, Verdict verdict) {
         return switch (input) {
             case Split split -> asCarried(split);
             case Expiry expiry
@@ -68,6 +125,8 @@ public final class Acceptance {
                         .settlement();
                 yield new Expiry(expiry.instrument(), expiry.price(), settled != null && settled.awaitsDeliveries());
             }
+            case PriceOverride override when verdict.outcome() == Outcome.DUPLICATE -> asCarried(override);
+            case PriceConfirmation confirmation -> state.prices.confirmations.asCarried(confirmation);
             case Scenarios vector -> asCarried(vector);
             case Instrument terms when hasSplit(terms.instrument()) -> asRead(terms, terms);
             case InstrumentChange change
@@ -96,20 +155,18 @@ public final class Acceptance {
                         && state.adjustments
                                 .inPresentShares(id, named, state.versions.active())
                                 .equals(present)
-                ? present
+                ? present.named(stated.instrument())
                 : sent;
     }
 
     private Scenarios asCarried(Scenarios sent) {
         int id = state.names.instruments().id(sent.instrument());
-        boolean wasConverted = hasSplit(sent.instrument())
-                && !sent.gains().equals(state.instruments.get(id).scenarios());
-        return state.repricing.supplied.withItsPrice(
-                id,
-                wasConverted
-                        ? new Scenarios(
-                                sent.instrument(), state.instruments.get(id).scenarios(), null)
-                        : sent);
+        if (!hasSplit(sent.instrument())) {
+            return state.repricing.supplied.withItsPrice(id, sent);
+        }
+        Scenarios standing = state.repricing.supplied.withItsPrice(
+                id, new Scenarios(sent.instrument(), state.instruments.get(id).scenarios(), null));
+        return standing.underlyingPrice() == null && standing.gains().equals(sent.gains()) ? sent : standing;
     }
 
     /** A shard that has lost the split has lost any later change of symbol too, so it gets the name that was sent. */
@@ -127,7 +184,7 @@ public final class Acceptance {
 
     /** Returns the batch that every shard must have before the inputs are acknowledged, or 0. */
     public long finish() {
-        state.propagation.accept(shard, state.calendar.bodyNs(), state.versions.active(), inputs);
+        state.propagation.accept(shard, state.calendar.bodyNs(), state.versions.active(), inputs, included);
         return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.propagation.accepted() : 0;
     }
 

@@ -22,6 +22,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.IncludedAction;
 import org.shortfall.protocol.Records;
 
 /**
@@ -103,11 +104,16 @@ public final class Propagation implements Section {
         return undeliveredInputs >= MOST_INPUTS;
     }
 
-    void accept(int shard, long timeNs, Version version, List<Input> inputs) {
+    void accept(int shard, long timeNs, Version version, List<Input> inputs, List<IncludedAction> included) {
         for (int from = 0; from < inputs.size(); from += Records.MAX_INPUTS) {
             List<Input> batch = inputs.subList(from, Math.min(inputs.size(), from + Records.MAX_INPUTS));
             long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);
-            keep(new Carried(shard, Math.max(accepted + 1, micros), accepted, version, micros, batch));
+            int first = from;
+            List<IncludedAction> inBatch = included.stream()
+                    .filter(action -> action.input() >= first && action.input() < first + batch.size())
+                    .map(action -> action.ofInput(action.input() - first))
+                    .toList();
+            keep(new Carried(shard, Math.max(accepted + 1, micros), accepted, version, micros, batch, inBatch));
         }
     }
 

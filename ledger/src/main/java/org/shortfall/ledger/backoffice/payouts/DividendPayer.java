@@ -1,7 +1,9 @@
 package org.shortfall.ledger.backoffice.payouts;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +61,9 @@ public final class DividendPayer {
 
     private long accruedAt;
 
+    /** It is empty between inputs. */
+    private final List<Dividend> madeSpecial = new ArrayList<>();
+
     public DividendPayer(Sections state, Effects effects) {
         this.state = state;
         dividends = state.dividends;
@@ -98,7 +103,23 @@ public final class DividendPayer {
             boolean same = state.names.instruments().survivor(earlier.instrument()) == id
                     && first.amount() == dividend.amount()
                     && first.exTimeNs() == dividend.exTimeNs();
-            return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
+            if (!same) {
+                return Verdict.CONFLICT;
+            }
+            return dividend.special() && makeSpecial(earlier) ? Verdict.SAVED : Verdict.DUPLICATE;
+        }
+        if (dividend.special() && !state.propagation.isTaking() && hasTwin(dividend, id)) {
+            // It is refused as a copy, but its type is news.
+            dividends
+                    .near(id, dividend.exTimeNs(), TWINS_APART_NS)
+                    .filter(other -> Dividends.areOfOneDay(other.exTimeNs(), dividend.exTimeNs()))
+                    .min(Comparator.comparingLong(other -> Math.abs(other.amount() - dividend.amount())))
+                    .map(twin -> dividends.find(twin.id()))
+                    .ifPresent(twin -> {
+                        if (makeSpecial(twin)) {
+                            madeSpecial.add(twin.dividend().asSpecial());
+                        }
+                    });
         }
         String tooLate = ofLateness(dividend, id);
         if (tooLate != null) {
@@ -112,6 +133,26 @@ public final class DividendPayer {
         dividends.add(new Entry(id, dividend));
         payDue(state.calendar.bodyNs(), marks);
         return Verdict.SAVED;
+    }
+
+    /** A row with no type is regular only by default, so `special` outweighs it in either order. Says whether that was news. */
+    private boolean makeSpecial(Entry entry) {
+        Dividend dividend = entry.dividend();
+        if (dividend.special() || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
+            return false;
+        }
+        boolean isPaid = dividends.replace(entry, dividend.asSpecial());
+        if (isPaid) {
+            doubtOptions(entry);
+        }
+        return true;
+    }
+
+    /** The dividends that the input in hand has made special, though it was refused. */
+    public List<Dividend> takeMadeSpecial() {
+        List<Dividend> taken = List.copyOf(madeSpecial);
+        madeSpecial.clear();
+        return taken;
     }
 
     /** The instrument of the dividend that has this identity. */
@@ -405,10 +446,15 @@ public final class DividendPayer {
         boolean isLarge = Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
         if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
-            state.unadjusted.doubtAllOn(
-                    entry.instrument(),
-                    dividend.exTimeNs(),
-                    Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
+            doubtOptions(entry);
         }
+    }
+
+    private void doubtOptions(Entry entry) {
+        state.unadjusted.doubtAllOn(
+                entry.instrument(),
+                entry.dividend().exTimeNs(),
+                Phrase.of(
+                        Wording.AFTER_DIVIDEND, Decimals.format(entry.dividend().amount())));
     }
 }

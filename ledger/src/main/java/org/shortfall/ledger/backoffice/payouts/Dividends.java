@@ -174,6 +174,20 @@ public final class Dividends implements Section {
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
 
+    /** Only its type may differ. Says whether it has been paid. */
+    boolean replace(Entry old, Dividend dividend) {
+        Entry entry = new Entry(old.instrument, dividend);
+        boolean isPaid = paid.remove(old);
+        toCome.remove(old);
+        forget(old);
+        keep(entry);
+        (isPaid ? paid : toCome).add(entry);
+        if (isPaid) {
+            paid(old.instrument).replaceAll(each -> each.equals(old.dividend) ? dividend : each);
+        }
+        return isPaid;
+    }
+
     /** For one that was due and can't be paid. */
     void forget(Entry entry) {
         byId.remove(entry.dividend.id());

@@ -159,12 +159,21 @@ public final class OptionJumps {
         return suits(id, quote, price, ALLOWANCE_PERCENT + movePercent);
     }
 
+    /** Another shard trusts this price, so the mark is to be judged by it. */
+    void trust(int id, long price) {
+        boolean isNear = suits(id, new OptionQuote(price, delivered(id)), instruments.mark(id));
+        if (!isNear || table.isSuspect(id)) {
+            table.clear(id);
+            table.start(id, price, delivered(id), SuspectMarks.periodAt(state.calendar.nowNs()));
+        }
+    }
+
     /** For each suspect mark, the nearest price that its underlying's move explains. */
     Map<Integer, Long> trustedPrices() {
         return table.suspects().boxed().collect(Collectors.toMap(id -> id, this::trustedPrice));
     }
 
-    private long trustedPrice(int id) {
+    long trustedPrice(int id) {
         Terms option = instruments.get(id).terms();
         OptionQuote reference = table.reference(id);
         long nearest = Math.clamp(

@@ -93,13 +93,16 @@ public final class SuspectMarks {
     /**
      * Shards see ticks at different moments, so one may have nothing to confirm, or a newer doubt that stands. The outcome
      * says neither, as it must be the same everywhere.
+     *
+     * @param isOfJump it ends no other doubt, even if it is too old to end that
      */
-    Verdict confirm(PriceConfirmation confirmation) {
+    Verdict confirm(PriceConfirmation confirmation, boolean isOfJump) {
         int id = state.instruments.listedId(confirmation.instrument());
         int doubts = state.doubts.onInstruments.of(id).size();
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
-        } else if (!state.prices.options.confirm(id, confirmation.timeNs())) {
+        } else if (!state.prices.options.confirm(id, confirmation.timeNs()) && !isOfJump) {
+            state.lostActions.confirmed(id);
             state.prices.lapses.end(id);
             state.prices.lagging.end(id);
             state.prices.unquoted.confirm(id);
@@ -114,6 +117,19 @@ public final class SuspectMarks {
         return obstacle == null
                 ? Verdict.SAVED
                 : Verdict.refused(confirmation.instrument() + "'s mark can't be confirmed, as " + obstacle);
+    }
+
+    /** Another shard trusts this price. A mark that is far from it has jumped again, or has yet to follow. */
+    void trust(int id, long price) {
+        long mark = state.adjustments.marketMark(id);
+        if (!isPlausible(id, price, mark)) {
+            long jumpedAtNs = table.get(id) instanceof TrustedMark.Suspect old
+                    ? old.jumpedAtNs()
+                    : state.propagation.acceptedNs();
+            put(id, new TrustedMark.Suspect(price, mark, jumpedAtNs));
+        } else if (table.isSuspect(id)) {
+            put(id, null);
+        }
     }
 
     /** An operator's word can't end these doubts, and must not seem to have. */

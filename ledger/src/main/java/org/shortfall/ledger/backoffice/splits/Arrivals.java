@@ -91,6 +91,13 @@ public final class Arrivals implements Section {
         }
     }
 
+    /** The instrument has just been given terms that are known to be from before this time. */
+    public void definedBefore(int id, long timeNs) {
+        if (state.instruments.isOption(id)) {
+            rows.set(id, DEFINED_NS, timeNs - 1);
+        }
+    }
+
     /** A split leaves an option that has expired as it is, which is wrong if its date was. */
     private void doubtIfPassedOver(int option, LocalDate oldExpiry) {
         if (state.adjustments.of(state.instruments.get(option).terms().underlying()).conversions().stream()

@@ -9,6 +9,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.shortfall.ledger.core.Verdict;
@@ -44,6 +45,9 @@ import org.shortfall.protocol.ByteReader;
 public final class Disputes implements Section {
     /** In place of the key of an action whose booking would end the dispute. */
     private static final long UNTIL_CONFIRMED = 0;
+
+    /** The same for an action that this shard has lost. */
+    private static final long UNTIL_FOUND = 1;
 
     private static final int MOST_AWAITED = 100;
 
@@ -175,16 +179,40 @@ public final class Disputes implements Section {
         state.doubts.raiseOnAllWhoHaveHeld(
                 id, Reason.Cause.DISPUTED_ACTION, Phrase.of(Wording.UNBOOKED_ACTION, sort, dispute.figures()));
         if (dispute.sort() == Sort.SPLIT || dispute.sort() == Sort.SYMBOL_CHANGE) {
-            Tie tie = new Tie(id, Reason.Cause.DISPUTED_ACTION);
-            state.instruments.optionsOn(id).forEach(option -> state.doubts.tieAllWhoHaveHeld(option, tie));
+            tieOptions(id);
         }
         return Verdict.SAVED;
     }
 
+    private void tieOptions(int id) {
+        Tie tie = new Tie(id, Reason.Cause.DISPUTED_ACTION);
+        state.instruments.optionsOn(id).forEach(option -> state.doubts.tieAllWhoHaveHeld(option, tie));
+    }
+
+    /** The deciding shard has booked an action of the instrument that this one lacks. */
+    public void lostAction(int id, Phrase which) {
+        awaited.computeIfAbsent(id, _ -> new TreeSet<>()).add(UNTIL_FOUND);
+        state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.DISPUTED_ACTION, which);
+        tieOptions(id);
+    }
+
+    public boolean lacksAction(int id) {
+        SortedSet<Long> keys = awaited.get(id);
+        return keys != null && keys.contains(UNTIL_FOUND);
+    }
+
+    public void foundAction(int id) {
+        awaitNoMore(id, () -> UNTIL_FOUND);
+    }
+
     /** This action of the instrument is booked, or is about to be. */
     public void booked(int id, Input action) {
+        awaitNoMore(id, () -> keyOfBooking(describe(id, action, false)));
+    }
+
+    private void awaitNoMore(int id, LongSupplier key) {
         SortedSet<Long> keys = awaited.get(id);
-        if (keys != null && keys.remove(keyOfBooking(describe(id, action, false))) && keys.isEmpty()) {
+        if (keys != null && keys.remove(key.getAsLong()) && keys.isEmpty()) {
             state.doubts.endOnInstrument(id, Reason.Cause.DISPUTED_ACTION);
         }
     }

@@ -94,9 +94,7 @@ public record OwnShares(Sections state, long acceptedNs) {
                 new PriceOverride(ownName(it.instrument(), null), it.price(), it.operator(), it.reason(), it.timeNs());
             case PriceRelease it -> new PriceRelease(ownName(it.instrument(), null), it.operator(), it.reason());
             case PriceConfirmation it
-            when state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
-                new PriceConfirmation(
-                        ownName(it.instrument(), null), it.operator(), it.reason(), it.timeNs(), it.undated());
+            when state.versions.has(RuleChange.NAMES_HAVE_SPANS) -> it.of(ownName(it.instrument(), null));
             case Alias it -> new Alias(ownName(it.instrument(), null), it.alias(), it.effectiveNs());
             case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol(), it.effectiveNs());
             default -> input;
