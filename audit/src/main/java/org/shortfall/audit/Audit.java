@@ -26,10 +26,14 @@ import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.storage.DamagedFileException;
+import org.shortfall.storage.Disk;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
+import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.StorageException;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
@@ -109,6 +113,31 @@ public final class Audit {
                                 + " has no inputs yet, or is still getting them back from its peers: wait for its /readyz, or use another node");
             }
             return state.tag();
+        }
+    }
+
+    /**
+     * Puts lost segments of reports back in a node's fill index, from its archive or by replaying the journal that made them. Those that
+     * the history no longer reaches stay in {@code lost}.
+     */
+    public void remake(Set<String> lost, int segmentPages, Disk index) {
+        for (long position = Long.MAX_VALUE; position >= 0; ) {
+            try (IdentityStore store = IdentityStore.forRemaking(history.fillIndexes(), segmentPages, lost, index)) {
+                if (lost.isEmpty()) {
+                    return;
+                }
+                Replay replay = history.from(position);
+                try (replay) {
+                    SnapshotId start = replay.snapshot();
+                    position = start == null ? -1 : start.position() - 1;
+                    ShardState state = new Reconstruction(history, _ -> false, store).state();
+                    recording.restore(replay, state);
+                    var _ = recording.playWhile(replay, state, _ -> !lost.isEmpty());
+                    return;
+                } catch (DamagedFileException _) {
+                    // The snapshot names a lost segment, so an earlier one is needed.
+                }
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Method;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Side;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Growth;
@@ -153,6 +155,55 @@ class TextIdentitiesIT {
                 .hasSize(ACCOUNTS)
                 .allMatch(row -> row.contains(",2000.00,"));
         assertThat(Files.getLastModifiedTime(early)).isEqualTo(written);
+    }
+
+    @Test
+    void aSegmentThatEveryNodeHasLostIsMadeAgainFromTheJournal() throws Exception {
+        try (ShortfallClient client = client()) {
+            // Idle accounts fill the journal until every node has a snapshot that names the segments.
+            while (!folder.config().nodes().stream()
+                    .allMatch(node -> History.open(FileDisk.readOnly(data(node.name())), null).snapshots().stream()
+                            .anyMatch(snapshot -> snapshot.position() > EXECUTIONS.size()))) {
+                client.submitAll(BULK).join();
+            }
+        }
+        nodes.parallelStream().forEach(Node::close);
+        nodes.clear();
+        String lost = segmentsOf("a1").getFirst();
+        try (Stream<Path> copies = Files.find(temp, Integer.MAX_VALUE, (file, _) -> file.endsWith(lost))) {
+            for (Path copy : copies.toList()) {
+                Files.delete(copy);
+            }
+        }
+
+        start(1);
+
+        requireRepeats("a");
+        assertThat(segmentsOf("a1")).contains(lost);
+    }
+
+    @Test
+    void aLookupFileThatIsEmptiedUnderARunningNodeIsMadeAgain() throws IOException {
+        requireRepeats("b");
+        try (Stream<Path> files = Files.list(data("b1").resolve("fill-index"))) {
+            for (Path file : files.filter(each -> each.getFileName().toString().startsWith("lookup-"))
+                    .toList()) {
+                Files.write(file, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+            }
+        }
+
+        requireRepeats("b");
+
+        // The other two are a majority only if that node has come back.
+        nodes.removeFirst().close();
+        requireRepeats("b");
+    }
+
+    private void requireRepeats(String site) {
+        try (ShortfallClient client = ShortfallClient.open(
+                ClientOptions.of(folder, site, folder.adminToken()).withTimeout(Duration.ofSeconds(60)))) {
+            assertThat(client.submitAll(EXECUTIONS).join()).allMatch(ack -> ack.outcome() == Outcome.DUPLICATE);
+        }
     }
 
     private void start(int shard) {

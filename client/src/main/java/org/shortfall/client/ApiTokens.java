@@ -48,6 +48,7 @@ public record ApiTokens(ShortfallClient client) {
         return client.submit(new IssueToken(name, IssueToken.hashOf(secret), roles, scope))
                 .thenAccept(ApiTokens::requireNotRefused)
                 .thenCompose(_ -> nodesWithout(token -> token.name().equals(name)))
+                .thenCompose(ApiTokens::onceSilentNodesDoubt)
                 .thenApply(_ -> new Issued(name, secret));
     }
 
@@ -128,11 +129,14 @@ public record ApiTokens(ShortfallClient client) {
                             && silent.size() == client.cluster().nodes().size()) {
                         return CompletableFuture.<List<String>>failedFuture(failure);
                     }
-                    // By then a node that lacks it knows that it may have missed one.
-                    long waitMs = silent.isEmpty() ? 0 : Grant.CURRENT_FOR_MS;
-                    return new CompletableFuture<List<String>>()
-                            .completeOnTimeout(silent, waitMs, TimeUnit.MILLISECONDS);
+                    return onceSilentNodesDoubt(silent);
                 }));
+    }
+
+    /** By then a node that lacks the change knows that it may have missed one. */
+    private static CompletableFuture<List<String>> onceSilentNodesDoubt(List<String> silent) {
+        long waitMs = silent.isEmpty() ? 0 : Grant.CURRENT_FOR_MS;
+        return new CompletableFuture<List<String>>().completeOnTimeout(silent, waitMs, TimeUnit.MILLISECONDS);
     }
 
     private static void requireNotRefused(Ack ack) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -135,6 +136,36 @@ class TokenTest {
                 });
                 read.get();
             }
+        }
+    }
+
+    @Test
+    void aSecretIsShownOnlyOnceANodeThatDidNotAnswerCanNoLongerCallItUnknown() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("silent"), 1, false)) {
+            own.stopNode("c1");
+            issue(own, "first", "read");
+            long startNs = System.nanoTime();
+
+            issue(own, "second", "read");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+                    .isGreaterThanOrEqualTo(Duration.ofMillis(Grant.CURRENT_FOR_MS));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node that has missed the revocation of admin.token honours it until it is back in touch",
+            withExceptions = AssertionError.class)
+    void aNodeThatIsAloneRefusesARevokedAdminToken() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("alone"), 1, false)) {
+            String old = own.folder.adminToken();
+            own.stopNode("c1");
+            own.send(own.request("a1", "/v1/tokens/admin.token", old).DELETE()).ok();
+            List.of("a1", "b1").forEach(own::stopNode);
+            own.startNode("c1");
+
+            assertThat(own.send(own.request("c1", "/metrics", old)).status()).isIn(401, 503);
         }
     }
 

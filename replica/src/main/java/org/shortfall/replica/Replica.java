@@ -51,6 +51,7 @@ import org.shortfall.replica.files.SequencerHost;
 import org.shortfall.replica.files.SnapshotTaker;
 import org.shortfall.replica.files.SnapshotTransfers;
 import org.shortfall.replica.index.FillIndex;
+import org.shortfall.replica.index.Remaker;
 import org.shortfall.replica.inputs.Admission;
 import org.shortfall.replica.inputs.BackPressure;
 import org.shortfall.replica.inputs.Comparer;
@@ -114,6 +115,7 @@ public final class Replica {
     private final ShortfallStream stream;
     private final SnapshotTransfers transfers;
     private final FillIndex index;
+    private final Remaker remaker;
     private final FileWait fileWait = new FileWait();
     private final Applier applier;
     private final Disputes disputes;
@@ -223,6 +225,14 @@ public final class Replica {
                 new DiskRoom(folder::freeBytes, taker::footprint, stages.snapshots(), this::dropHistory),
                 environment::log,
                 submissions::withdrawAll);
+        remaker = new Remaker(
+                index,
+                folder.fillIndex(),
+                files,
+                room.heap(),
+                stages.history(),
+                event -> stages.sequencer().execute(() -> environment.log(event)),
+                clock.monotonicNs());
         report = new StatusReport(
                 settings,
                 sequencer,
@@ -337,8 +347,11 @@ public final class Replica {
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
         pauseIfFull(nowNs);
-        sequencer.setWantsLaterSnapshot(
-                fileWait.isInVain(progress.latest() == null ? index.missingSegments() : 0, nowNs));
+        boolean waitsInVain = fileWait.isInVain(progress.latest() == null ? index.missingSegments() : 0, nowNs);
+        sequencer.setWantsLaterSnapshot(waitsInVain);
+        if (waitsInVain) {
+            remaker.onWaitInVain(taker.segmentPages(), nowNs);
+        }
         if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {
             lastCommitIndex = sequencer.commitIndex();
             busyUntilNs = nowNs + BUSY_FOR_NS;

@@ -37,7 +37,7 @@ public final class PendingFile implements AutoCloseable {
         return !name.endsWith(SUFFIX);
     }
 
-    static void copy(Disk from, String fromName, Disk to, String toName) {
+    public static void copy(Disk from, String fromName, Disk to, String toName) {
         copy(from, fromName, to, toName, Long.MAX_VALUE);
     }
 

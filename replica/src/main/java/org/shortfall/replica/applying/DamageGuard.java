@@ -32,7 +32,8 @@ public final class DamageGuard {
         try {
             task.run();
             return true;
-        } catch (DamagedFileException e) {
+        } catch (DamagedFileException | InternalError e) {
+            // The JVM throws that error when a mapped file has been cut short, or has a bad sector.
             sequencer.execute(() -> environment.rebuild(String.valueOf(e.getMessage())));
             return false;
         }

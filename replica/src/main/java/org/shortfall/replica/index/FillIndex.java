@@ -3,6 +3,7 @@ package org.shortfall.replica.index;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -76,6 +77,15 @@ public final class FillIndex implements OriginalSink {
     /** How many segments of reports must yet come from a peer. A ledger does not start without them. */
     public long missingSegments() {
         return missingSegments;
+    }
+
+    void withMissingSegments(Consumer<Set<String>> work) {
+        runAndReview(index -> work.accept(index.reports.allMissing()));
+    }
+
+    /** These segments may have come by another way. */
+    void recheck(Set<String> names) {
+        runAndReview(index -> names.forEach(index.reports::recheck));
     }
 
     @Override

@@ -3,7 +3,10 @@ package org.shortfall.replica.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.storage.DamagedFileException;
@@ -58,6 +61,10 @@ final class ReportFiles implements FileKind {
         return newest == null ? 0 : newest.missingCount();
     }
 
+    Set<String> allMissing() {
+        return newest == null ? Set.of() : newest.missing().collect(Collectors.toCollection(TreeSet::new));
+    }
+
     long sizeBytes() {
         return newest == null ? 0 : newest.sizeBytes();
     }
@@ -107,7 +114,7 @@ final class ReportFiles implements FileKind {
         }
     }
 
-    private void recheck(String name) {
+    void recheck(String name) {
         if (newest != null) {
             newest.recheck(SegmentFile.ofName(name).orElseThrow());
         }

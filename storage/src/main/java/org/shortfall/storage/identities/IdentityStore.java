@@ -5,10 +5,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.shortfall.storage.Disk;
+import org.shortfall.storage.PendingFile;
 
 /**
  * One ledger's {@linkplain KeyedLog logs}. The ledger's thread calls it, unless a method says otherwise, and all writing is
@@ -60,10 +63,32 @@ public final class IdentityStore implements AutoCloseable {
 
     /** The same, with the files in these folders, which it does not change. It throws if it lacks a segment. */
     public static IdentityStore forReplay(List<Disk> borrowed) {
+        return forReplay(borrowed, SEGMENT_PAGES);
+    }
+
+    /**
+     * A store for a replay that makes lost segments again. Each of them that it finds or seals is taken out of {@code lost}, and copied to a node's folder.
+     *
+     * @param segmentPages that node's
+     */
+    public static IdentityStore forRemaking(List<Disk> borrowed, int segmentPages, Set<String> lost, Disk to) {
+        IdentityStore store = forReplay(borrowed, segmentPages);
+        Consumer<String> restore = name -> {
+            if (lost.contains(name) && store.folder.has(name)) {
+                PendingFile.copy(store.folder.holderOf(name), name, to, name);
+                lost.remove(name);
+            }
+        };
+        List.copyOf(lost).forEach(restore);
+        store.keeper.whenWritten(restore);
+        return store;
+    }
+
+    private static IdentityStore forReplay(List<Disk> borrowed, int segmentPages) {
         TemporaryFolder scratch = new TemporaryFolder();
         IdentityStore store = new IdentityStore(
                 new StoreFolder(scratch::create, borrowed),
-                SEGMENT_PAGES,
+                segmentPages,
                 Runnable::run,
                 new CallerRuns(),
                 scratch::delete);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.shortfall.storage.DamagedFileException;
@@ -18,6 +19,7 @@ final class Keeper {
     private final Map<KeyedLog, LogFiles> logs = new LinkedHashMap<>();
     private final List<Runnable> awaitingWhole = new ArrayList<>();
     private Runnable onMissing = () -> {};
+    private Consumer<String> onSegment = _ -> {};
 
     /** The latest trade date whose new ids have needed its filters. */
     private long newestProbed = Long.MIN_VALUE;
@@ -47,6 +49,7 @@ final class Keeper {
         if (!folder.has(file.name())) {
             file.write(segment, folder.own());
         }
+        onSegment.accept(file.name());
         if (!retired) {
             Objects.requireNonNull(logs.get(log)).add(file, segment);
             queueStep();
@@ -75,6 +78,10 @@ final class Keeper {
     void whenMissing(Runnable listener) {
         onMissing = listener;
         queueStep();
+    }
+
+    void whenWritten(Consumer<String> listener) {
+        onSegment = listener;
     }
 
     Stream<String> missing() {

@@ -58,10 +58,11 @@ final class StoreFolder {
     }
 
     DiskFile open(String name) {
-        return all().filter(disk -> disk.exists(name))
-                .findFirst()
-                .orElseThrow(() -> lacks(name))
-                .open(name);
+        return holderOf(name).open(name);
+    }
+
+    Disk holderOf(String name) {
+        return all().filter(disk -> disk.exists(name)).findFirst().orElseThrow(() -> lacks(name));
     }
 
     static StorageException lacks(String name) {
