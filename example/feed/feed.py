@@ -8,6 +8,7 @@ Publisher, and replace follow().
 import argparse
 import http.client
 import json
+import re
 import ssl
 import sys
 import threading
@@ -20,6 +21,7 @@ from urllib.parse import urlsplit
 # The time between messages counts toward the age of every answer, so it must stay under 50 ms.
 INTERVAL_S = 0.02
 RETRY_S = 0.25
+IMPOSSIBLE_PRICE = re.compile(r"the tick for (.+) has the price (-?[0-9.]+),")
 
 
 class Feed:
@@ -29,6 +31,7 @@ class Feed:
         self.name = name
         self._lock = threading.Lock()
         self._ticks = {}
+        self._withdrawn = {}
         self._changed = {}
         self._watermark = None
 
@@ -45,12 +48,23 @@ class Feed:
         with self._lock:
             self._watermark = source_time
 
+    def withdraw(self, instrument, price):
+        """Leaves a last tick at this price out of images, and says whether there was one."""
+        with self._lock:
+            last = self._ticks.get(instrument)
+            if last is None or Decimal(last[0]) != price:
+                return False
+            self._withdrawn[instrument] = last
+            return True
+
     def next_message(self, reader, image):
         """Returns the ticks that a reader has not had, or for an image all of them. None before the first watermark."""
         with self._lock:
             if self._watermark is None:
                 return None
             ticks = {name: self._ticks[name] for name in (self._ticks if image else self._changed[reader])}
+            if image:
+                ticks = {name: tick for name, tick in ticks.items() if self._withdrawn.get(name) != tick}
             self._changed[reader] = set()
             watermark = self._watermark
         rows = [{"instrument": name, "price": str(price), "time": at.isoformat()} for name, (price, at) in ticks.items()]
@@ -89,7 +103,9 @@ class Publisher(threading.Thread):
                 # At a 503 the site's other shards may have the message, and need the next one on time. A shard that
                 # missed it answers 409 when it is back. After that or any other failure, an image makes up for all.
                 image = status not in (200, 503)
-                if status not in (200, 409, 503):
+                # An image without a refused price makes only its holders stale, and not the whole feed's.
+                refused = IMPOSSIBLE_PRICE.search(problem or "")
+                if status not in (200, 409, 503) and not (refused and self.feed.withdraw(refused[1], Decimal(refused[2]))):
                     pause = RETRY_S
             time.sleep(pause)
 

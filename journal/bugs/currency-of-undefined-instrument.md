@@ -5,4 +5,5 @@
 - **Cause:** A currency in the price's cell was checked for this, and one in a column was not.
 - **Fix:** Both refuse the file.
 - **Test:** `BrokerExportsTest`, the row with `instrument=LATER`.
-- **Left:** A row in USD still waits, since nearly every export has that column and one new symbol would hold up a day's fills. If its instrument is then defined in another currency, only the check of its price can tell.
+- **In USD:** Such a row still waits, since nearly every export has that column and one new symbol would hold up a day's fills. At first nothing compared it with the definition. Now `load` sends the currency ahead,
+  as a drop copy does, and the account is flagged `changed_terms` unless the definition agrees. The test is `BrokerExportsTest.dollarsForAnUndefinedInstrumentAreLeftToItsShardToCompare`.

@@ -3,7 +3,11 @@
 - **Found by:** a reader of the project's own records (a model).
 - **How it showed:** Yesterday's `instruments` file was loaded after a rate had been doubled. The requirement halved, with no flag.
 - **Cause:** Terms carry no date.
-- **Fix:** The shard remembers the rates and opening price of each row that a partial row, or one with another price, has replaced. A whole row that would bring them back is refused. A row with no `kind` can still go back.
-- **Test:** `UnclearTermsTest.anOldFileDoesNotBringBackItsRates` and `aLaterFileMayGoBackToTheOldRates`.
-- **Left:** Two whole rows that differ only in a rate, and an account's method, look the same whether the return is meant or not. Only a date on every row could tell.
+- **Fix:** The shard remembers each term that has been replaced, with the opening price of that time. A whole row that would bring one back is refused. So is an account's row with its opening cash and a
+  replaced method or multiplier. A row with no `kind`, or no `cash`, can still go back.
+- **First try:** It knew a row by all its rates together, and let two whole rows with one price go back and forth. An old file then passed once any other rate had changed, and could bring back a class or a method.
+- **Wrong guess:** I took any account's row with cash for a file's. The random journals send other cash each time with a new method, and mean it. I also counted the feed, which refused the correction of a mistyped one.
+- **Tests:** `UnclearTermsTest`: `anOldFileDoesNotBringBackItsRates`, `norAnyOtherTermWhateverElseHasChangedSince`, `anOldFileOfAccountsBringsBackNoMethodOrMultiplier` and `aLaterFileMayGoBackToTheOldRates`.
+- **Left:** An old row that only changes terms is, byte for byte, the row by which a desk goes back when a rise in margin ends. A whole row from before the latest opening price that had those terms is like a new day's.
+  Only a date on every row could tell. `anOldChangeIsRefusedToo` is expected to fail.
 - **Cost:** Loading the master file again no longer undoes a change that was made by hand.

@@ -139,6 +139,7 @@ final class LoadCommand extends Subcommand {
             Upload upload = new Upload(paceFor(cluster), progress);
             setCutOffs(cluster, file, check);
             cluster.submitAll(check.unknownTimes()).join();
+            cluster.submitAll(check.statedTerms()).join();
             if (kind == RowKind.POSITIONS) {
                 boolean isAtOnce = check.parts().size() == 1 && LoadNotices.fitOneBatch(check.rows());
                 LoadNotices notices = new LoadNotices(cluster, isAtOnce ? Set.of() : check.holders());

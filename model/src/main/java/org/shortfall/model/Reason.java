@@ -138,6 +138,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "a contract that it held was in doubt when it was forgotten: reconcile a later statement"),
+        QUIET_PRICE(Flag.STALE, false, "its feed has not priced it for two weeks, and may have dropped it"),
+        TWO_GROUPS(Flag.INCOMPLETE, false, "the members of its class name two groups: make them agree"),
         HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it");
 
         private final Flag flag;

@@ -91,11 +91,13 @@ public enum RuleChange {
     OPTIONS_PRICED_AT_THE_MARKS(V5, "An option is priced at each epoch's marks, and no longer within bands."),
     ONE_GATE_FOR_MARKS(V5, "Every mark is judged and dated, whichever input set it."),
     HAND_PRICES_ARE_DATED(V5, "An answer gives the date of each price by hand that is over five minutes old."),
+    QUIET_PRICES_AGE(V5, "A price that its feed names for two weeks with no tick turns stale."),
     TWO_WEEKDAYS_BY_HAND(V5, "A price that is set by hand turns stale after two weekdays, and no longer four days."),
 
     // Terms.
     CLASSES_ARE_DEFINED(V5, "Stocks are in doubt while they share a class that names no instrument."),
-    REPLACED_RATES_STAY_REPLACED(V5, "An old file's row is refused if it would bring back rates that were replaced."),
+    ONE_GROUP_FOR_A_CLASS(V5, "A class is in doubt while its members name two groups."),
+    REPLACED_RATES_STAY_REPLACED(V5, "An old file's row is refused if it would bring back a term that was replaced."),
     MIXED_SETTLEMENTS_ARE_STATED(V5, "An index option must state when it settles if others of its day may differ."),
     CONSISTENT_TERMS(V5, "Terms that contradict each other or the instrument's symbol are refused."),
 

@@ -18,7 +18,10 @@ final class AnchoredClock {
     private static final int SLEW_DIVISOR = 1_000;
 
     private final Clock clock;
+    private final long toleranceNs;
     private long anchorNs;
+    private long startedNs;
+    private long rivalStartNs = Long.MAX_VALUE;
     private long wallOffsetNs;
     private long readAtNs;
     private long agreedAtNs;
@@ -29,10 +32,13 @@ final class AnchoredClock {
     private long provedEarlierNs = Long.MIN_VALUE;
     private long provingSinceNs;
 
-    AnchoredClock(Clock clock) {
+    /** @param toleranceNs a clock that is this far out still counts as right */
+    AnchoredClock(Clock clock, long toleranceNs) {
+        this.toleranceNs = toleranceNs;
         this.clock = clock;
         wallOffsetNs = readWallOffsetNs();
         anchorNs = wallOffsetNs;
+        startedNs = wallOffsetNs;
         readAtNs = clock.monotonicNs();
         agreedAtNs = readAtNs;
         provingSinceNs = readAtNs;
@@ -41,6 +47,11 @@ final class AnchoredClock {
 
     long anchorNs() {
         return anchorNs;
+    }
+
+    /** The anchor as it would be had it followed no step since this process started, but for those that trim a right clock or correct a fast one. */
+    long startedNs() {
+        return startedNs;
     }
 
     long wallOffsetNs() {
@@ -59,9 +70,13 @@ final class AnchoredClock {
         }
     }
 
-    /** @param lowestNs no step takes the anchor further back than this */
-    void read(long nowNs, long lowestNs) {
+    /**
+     * @param lowestNs no step takes the anchor further back than this
+     * @param lowestStartNs the least of all nodes' {@link #startedNs}
+     */
+    void read(long nowNs, long lowestNs, long lowestStartNs) {
         wallOffsetNs = readWallOffsetNs();
+        long beforeNs = anchorNs;
         long stepNs = wallOffsetNs - anchorNs;
         if (Math.abs(stepNs) < SMALLEST_STEP_NS) {
             long slewNs = Math.max(0, nowNs - readAtNs) / SLEW_DIVISOR;
@@ -69,6 +84,16 @@ final class AnchoredClock {
             agreedAtNs = nowNs;
         } else if (nowNs - agreedAtNs >= STEP_LASTS_NS) {
             followStep(nowNs, lowestNs);
+        }
+        if (Math.abs(stepNs) <= toleranceNs) {
+            startedNs += anchorNs - beforeNs;
+        }
+        // A peer that differed before this clock went back shows that to be a correction. One that started since shows
+        // nothing.
+        if (wallOffsetNs >= startedNs - toleranceNs) {
+            rivalStartNs = lowestStartNs;
+        } else {
+            startedNs = Math.min(startedNs, Math.max(anchorNs, rivalStartNs));
         }
         readAtNs = nowNs;
         if (nowNs - provingSinceNs >= EVIDENCE_LASTS_NS / 2) {

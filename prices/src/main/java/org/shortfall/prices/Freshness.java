@@ -226,9 +226,14 @@ public final class Freshness {
     }
 
     int ageMs(@Nullable Watermark watermark) {
+        long nowNs = clock.monotonicNs();
         return watermark == null
                 ? Answer.UNKNOWN_AGE
-                : roundUpToMs(time.bounds().ageNs(watermark, clock.monotonicNs(), clock.wallNs()));
+                : roundUpToMs(time.bounds().ageNs(watermark, nowNs, wallNs(nowNs)));
+    }
+
+    private long wallNs(long nowNs) {
+        return Math.max(clock.wallNs(), time.unsteppedNs(nowNs));
     }
 
     private int tickAgeMs(long timeNs) {
@@ -248,7 +253,7 @@ public final class Freshness {
     private int ageMs(AsOf asOf, long feedMask, boolean mayBeOutdated, long valuedSinceNs, long noticedByNs) {
         TimeBounds bounds = time.bounds();
         long nowNs = clock.monotonicNs();
-        long wallNs = clock.wallNs();
+        long wallNs = wallNs(nowNs);
         if (asOf.latestMarkNs > bounds.clearlyFutureNs(nowNs)) {
             return Answer.UNKNOWN_AGE;
         }

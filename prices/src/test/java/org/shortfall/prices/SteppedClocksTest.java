@@ -73,13 +73,25 @@ class SteppedClocksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0", "01", "12"})
+    @ValueSource(strings = {"0", "01", "12", "012"})
     void aStepBackHidesNoFeedThatWasLateFromTheStart(String sites) {
         shard.time.runMs(3_000);
         feed.lines.forEach(line -> line.lagNs = 2 * SECOND);
         startAllWithError(0);
         sites.chars().forEach(site -> shard.site(site - '0').wallErrorNs = -2 * SECOND);
         shard.time.runMs(12_000);
+        assertThat(shard.sites).allMatch(site -> site.ageMs(0) > Limits.FRESH_MS);
+    }
+
+    @Test
+    void norDoesAStepOfAllThreeOnceTheFeedsEvidenceHasLapsedAndANodeHasRestarted() {
+        feed.quiet = true;
+        shard.time.runMs(3_000);
+        shard.sites.forEach(site -> site.wallErrorNs = -2 * SECOND);
+        feed.lines.forEach(line -> line.lagNs = 2 * SECOND);
+        shard.time.runMs(320_000);
+        shard.restart(shard.site(C));
+        shard.time.runMs(3_000);
         assertThat(shard.sites).allMatch(site -> site.ageMs(0) > Limits.FRESH_MS);
     }
 
@@ -162,6 +174,21 @@ class SteppedClocksTest {
         shard.sites.forEach(site -> site.wallErrorNs = 0);
         feed.lines.forEach(line -> line.dead = false);
         shard.time.runMs(10_500);
+        if (errorMs > 0) {
+            restartTwoWhileStale();
+        }
+        assertAllFresh();
+    }
+
+    @Test
+    void twoThatStartedFastHealWithNoRestartBesideOneThatWasRight() {
+        shard.site(B).wallErrorNs = HOUR;
+        shard.site(C).wallErrorNs = HOUR;
+        shard.restart(shard.site(B));
+        shard.restart(shard.site(C));
+        shard.time.runMs(1_000);
+        shard.sites.forEach(site -> site.wallErrorNs = 0);
+        shard.time.runMs(11_000);
         assertAllFresh();
     }
 
@@ -179,6 +206,7 @@ class SteppedClocksTest {
                         .isFalse());
         shard.time.runMs(12_000);
         assertThat(shard.site(B).marks.get(1).timeNs()).isBetween(shard.time.nowNs - SECOND, shard.time.nowNs);
+        restartTwoWhileStale();
         assertAllFresh();
     }
 
@@ -194,6 +222,15 @@ class SteppedClocksTest {
         long[] timesNs = {shard.time.nowNs + HOUR / 2};
         FeedMessage.Ticks tick = new FeedMessage.Ticks(new int[] {1}, List.of(), new long[] {99}, timesNs);
         return shard.site(A).publish(FeedMessage.whole("other", 1, true, shard.time.nowNs, tick));
+    }
+
+    /** Three fast clocks that are corrected look like three right ones that go wrong beside a late feed. */
+    private void restartTwoWhileStale() {
+        for (int restarted : new int[] {C, A}) {
+            assertThat(shard.site(B).ageMs(0)).isGreaterThanOrEqualTo(200);
+            shard.restart(shard.site(restarted));
+            shard.time.runMs(500);
+        }
     }
 
     private void startAllWithError(long errorNs) {

@@ -2,10 +2,13 @@ package org.shortfall.cli.csv;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
@@ -14,6 +17,8 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.StatedTerms;
+import org.shortfall.model.Trade;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
@@ -34,6 +39,10 @@ public final class FileCheck {
     private final int keyPasses;
     private final Set<String> holders = ConcurrentHashMap.newKeySet();
     private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
+
+    /** One for each account and instrument is enough. */
+    private final Map<List<String>, StatedTerms> statedTerms = new ConcurrentHashMap<>();
+
     private List<Reading> readings = List.of();
 
     private FileCheck(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
@@ -99,6 +108,11 @@ public final class FileCheck {
     /** What to send ahead of the file's rows that have no time. */
     public List<UnknownTime> unknownTimes() {
         return List.copyOf(unknownTimes);
+    }
+
+    /** What to send ahead of the trades that state a currency for an instrument that is not defined yet. */
+    public List<StatedTerms> statedTerms() {
+        return List.copyOf(statedTerms.values());
     }
 
     /** Whether any row gives an account a position or cash to open with. */
@@ -194,6 +208,14 @@ public final class FileCheck {
                 holders.add(position.account());
             }
             row.unknownTime(input).ifPresent(unknownTimes::add);
+            if (input instanceof Trade trade
+                    && row instanceof QualifiedRow qualified
+                    && qualified.statedTerms(trade) instanceof StatedTerms stated) {
+                statedTerms.merge(
+                        List.of(trade.account(), trade.instrument()),
+                        stated,
+                        BinaryOperator.minBy(Comparator.comparing(StatedTerms::id)));
+            }
             if (input instanceof AccountChange account) {
                 requireAnAccount(account);
                 holders.add(account.account());

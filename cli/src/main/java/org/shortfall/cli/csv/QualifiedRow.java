@@ -2,14 +2,22 @@ package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Side;
+import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
+import org.shortfall.model.Trade;
+import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Directions;
@@ -30,6 +38,7 @@ final class QualifiedRow implements Fields {
     private final Spelling spelling;
     private final Consumer<String> notes;
     private @Nullable RowTime time;
+    private @Nullable Denomination unchecked;
 
     /** @param notes hears of what was passed over */
     QualifiedRow(Row row, Directory directory, Spelling spelling, Consumer<String> notes) {
@@ -175,7 +184,7 @@ final class QualifiedRow implements Fields {
         if (mark != null) {
             currency = currencyOf(column, mark, currency, defined);
         }
-        // The row would wait for a definition, and nothing would compare its currency with that.
+        // Nearly every export states USD, and one new symbol must not hold it up: see statedTerms.
         if (defined == null
                 && currency != null
                 && !Denomination.of(currency).currency().equals(Instrument.BASE_CURRENCY)
@@ -183,9 +192,31 @@ final class QualifiedRow implements Fields {
             throw new InvalidInputException("%s '%s' is in %s, and %s is not defined"
                     .formatted(column, row.cell(column), currency, name(INSTRUMENT, "")));
         }
+        if (defined == null && currency != null) {
+            unchecked = Denomination.of(currency);
+        }
         return Decimals.of(
                 column,
                 currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
+    }
+
+    /** What the shard must compare with the definition that this row's trade waits for, if anything. */
+    @Nullable
+    StatedTerms statedTerms(Trade trade) {
+        if (unchecked == null) {
+            return null;
+        }
+        ExecutionId id = switch (trade) {
+            case Execution execution -> execution.id();
+            case Fill fill ->
+                new ExecutionId(
+                        fill.source(),
+                        LocalDate.ofInstant(Times.toInstant(fill.timeNs()), ZoneOffset.UTC),
+                        Long.toString(fill.sequence()),
+                        fill.account(),
+                        fill.exactQuantity().signum() < 0 ? Side.SELL : Side.BUY);
+        };
+        return new StatedTerms(id, trade.instrument(), Claims.of(unchecked));
     }
 
     private boolean isPerShare(String column) {

@@ -455,6 +455,22 @@ class BrokerExportsTest {
         return String.join("\t", row.keySet()) + "\n" + String.join("\t", row.values()) + "\n";
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "FILLS, instrument=LATER; Currency=USD, 1",
+        "EXECUTIONS, side=buy; instrument=LATER; price=US$80, 1",
+        "FILLS, instrument=LATER, 0",
+        "FILLS, Currency=USD, 0"
+    })
+    void dollarsForAnUndefinedInstrumentAreLeftToItsShardToCompare(RowKind kind, String cells, int count)
+            throws IOException {
+        assertThat(FileCheck.of(checked(kind, row(kind, cells)), DEFINED, _ -> {})
+                        .statedTerms())
+                .hasSize(count)
+                .allMatch(stated ->
+                        stated.instrument().equals("LATER") && stated.terms().equals("in USD"));
+    }
+
     private InputFile file(RowKind kind, String text) throws IOException {
         Path path = Files.writeString(folder.resolve("export.csv"), text);
         return new InputFile(

@@ -33,6 +33,7 @@ const ENDINGS = {
   undefined_class: "Define the instrument that the class names, or give the stock its own name as its class.",
   late_feed: "It ends when the feed sends prices again.",
   never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
+  quiet_price: "It ends with the next tick. If the vendor has dropped the symbol, price it by hand or settle it.",
   old_price: "Load a later price (shortfall load prices).",
   shard_silent: "It ends when the shard serves again.",
 };

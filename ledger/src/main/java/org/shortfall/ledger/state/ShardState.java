@@ -210,6 +210,7 @@ public final class ShardState {
         sections.prices.unmentioned.tellDesk();
         sections.prices.redefinedHoldings.flag();
         sections.prices.classes.flag();
+        sections.prices.groups.flag();
         sections.doubts.tellBooks();
     }
 
@@ -279,5 +280,6 @@ public final class ShardState {
         snapshotReader.finish();
         sections.prices.unmentioned.restored();
         sections.prices.manual.restored();
+        sections.prices.quiet.restored();
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,6 +43,12 @@ public final class Accounts implements Section {
     /** {@link Method#RULES} for an account that is not defined. */
     Method methodOf(int account) {
         return method(onPortfolio.get(account));
+    }
+
+    /** Without its cash. */
+    Account terms(int account, String name) {
+        return new Account(
+                name, methodOf(account), BigDecimal.ZERO, houseMultipliers.getOrDefault(account, Decimals.ONE));
     }
 
     public int count() {

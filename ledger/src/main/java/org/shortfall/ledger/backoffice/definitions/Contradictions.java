@@ -9,11 +9,11 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Version;
 import org.shortfall.model.naming.OsiSymbol;
 
@@ -49,27 +49,38 @@ record Contradictions(Sections state) {
         int index = given.underlying() == null
                 ? Names.UNKNOWN
                 : state.names.instruments().id(given.underlying());
+        SettlementTime settles = given.risk().settles();
         if (!state.versions.has(RuleChange.MIXED_SETTLEMENTS_ARE_STATED)
                 || expiry == null
-                || given.risk().settles() != null
+                || settles == SettlementTime.AM
                 || !state.instruments.isListed(index)
                 || !state.instruments.isIndex(index)) {
             return;
         }
-        String root = rootOf(given.instrument());
         BitSet ofItsDay = new BitSet();
-        state.instruments.forEachOptionOn(index, other -> {
-            Terms terms = state.instruments.get(other).terms();
-            ofItsDay.set(
-                    other,
-                    terms.expiryDay() == expiry.toEpochDay() && terms.risk().settlesInTheMorning());
-        });
-        int morning = ofItsDay.nextSetBit(0);
-        String name = morning < 0 ? null : state.names.instruments().name(morning);
-        // Another root than the morning's is how exchanges name the afternoon's.
-        if (name != null && (root == null || rootOf(name) == null || root.equals(rootOf(name)))) {
-            throw new InvalidInputException("%s settles in the morning of that day, so state settles for %s: am or pm"
-                    .formatted(name, given.instrument()));
+        state.instruments.forEachOptionOn(
+                index,
+                other ->
+                        ofItsDay.set(other, state.instruments.get(other).terms().expiryDay() == expiry.toEpochDay()));
+        String root = rootOf(given.instrument());
+        for (int other = ofItsDay.nextSetBit(0); other >= 0; other = ofItsDay.nextSetBit(other + 1)) {
+            String name = state.names.instruments().name(other);
+            boolean isMorning = state.instruments.get(other).terms().risk().settlesInTheMorning();
+            // Two roots are how exchanges tell the morning's from the afternoon's.
+            String otherRoot = root == null ? null : rootOf(name);
+            boolean rootsDiffer = otherRoot != null && !otherRoot.equals(root);
+            if (isMorning && settles == null && !rootsDiffer) {
+                throw new InvalidInputException(
+                        "%s settles in the morning of that day, so state settles for %s: am or pm"
+                                .formatted(name, given.instrument()));
+            }
+            if (!isMorning
+                    && rootsDiffer
+                    && (settles == null || state.instruments.given(other).risk().settles() == null)) {
+                throw new InvalidInputException(
+                        "%s and %s have one day and two roots, so one may settle in the morning: state settles for the options of both, am or pm"
+                                .formatted(name, given.instrument()));
+            }
         }
     }
 

@@ -51,21 +51,30 @@ public final class Definitions {
      */
     public Verdict account(Account account) {
         int id = state.names.accounts().intern(account.account());
-        return account(id, account, account.cash().signum() != 0 && account.method() == state.accounts.methodOf(id));
+        boolean hasCash = account.cash().signum() != 0;
+        return account(id, account, hasCash && account.method() == state.accounts.methodOf(id), hasCash);
     }
 
     public Verdict account(AccountChange change) {
         int id = state.names.accounts().intern(change.account());
-        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null);
+        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null, change.cash() != null);
     }
 
-    private Verdict account(int id, Account account, boolean statesCash) {
+    private Verdict account(int id, Account account, boolean statesCash, boolean hasCash) {
         if (!state.accounts.isDefined(id)) {
             state.openingCash.opened(id, account.cash());
         } else if (statesCash && !state.openingCash.agrees(id, account.cash())) {
             return state.openingCash.conflict(id);
         }
         boolean isNew = !state.accounts.isDefined(id);
+        if (state.accounts.isDefined(id) && state.replacedRates.applies()) {
+            Account old = state.accounts.terms(id, account.account());
+            Long multiplier = account.houseMultiplier() == null ? old.houseMultiplier() : account.houseMultiplier();
+            state.replacedRates.change(
+                    old,
+                    new Account(old.account(), account.method(), old.cash(), multiplier),
+                    hasCash && state.openingCash.agrees(id, account.cash()));
+        }
         Verdict verdict = state.accounts.define(id, account);
         if (isNew) {
             state.lookAlikes.defined(id);

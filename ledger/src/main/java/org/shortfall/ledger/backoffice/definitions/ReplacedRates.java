@@ -1,20 +1,32 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.shortfall.ledger.snapshot.RecentKeys;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Account;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 
 /**
- * Refuses an old file's row that would bring back rates which have been replaced. Terms carry no date, so the row is known by its
- * rates and its opening price. Whole rows that differ only in their rates may well be meant to go back and forth, and are let be.
+ * Refuses an old file's row that would bring back a term which has been replaced. Terms carry no date, so the row is
+ * known by that term and by what it opens with. A row that only changes terms is meant, and can go back to any.
  */
 public final class ReplacedRates {
     public final RecentKeys rows = new RecentKeys();
+
+    /** An instrument or an account, the words for what its row opens with, and its terms by column. These are stored as keys. */
+    private record Row(String name, String opening, Map<String, String> terms) {
+        long key(String column) {
+            return RecentKeys.key(name, opening, column, Objects.requireNonNull(terms.get(column)));
+        }
+    }
 
     private final Sections state;
 
@@ -28,35 +40,70 @@ public final class ReplacedRates {
      * @param isWhole whether the row defines the instrument, and does not only change some terms
      */
     void change(int id, Instrument old, Instrument given, boolean isWhole) {
-        if (isWhole && changesRates(old, given) && rows.has(key(id, given)) && !state.propagation.isTaking()) {
-            throw new InvalidInputException(
-                    "this row's rates for %s were replaced at %s, so it looks like an old file's. To go back to them, send them with no kind"
-                            .formatted(given.instrument(), Times.toInstant(rows.timeNs(key(id, given)))));
-        }
-        if (changesRates(old, given) && (!isWhole || old.price() != given.price())) {
-            rows.put(key(id, old), state.calendar.bodyNs());
+        if (applies() && !old.equals(given)) {
+            String name = state.names.instruments().name(id);
+            change(rowOf(name, old), rowOf(name, given), isWhole, "kind");
         }
     }
 
-    private boolean changesRates(Instrument old, Instrument given) {
-        return state.versions.has(RuleChange.REPLACED_RATES_STAY_REPLACED)
-                && !ratesOf(old).equals(ratesOf(given));
+    /** The same for an account, whose row is whole if it states the opening cash. Both have their multipliers. */
+    void change(Account old, Account given, boolean isWhole) {
+        change(rowOf(old), rowOf(given), isWhole, "cash");
     }
 
-    private long key(int id, Instrument terms) {
-        return RecentKeys.key(
-                state.names.instruments().name(id), ratesOf(terms).toString(), Long.toString(terms.price()));
+    boolean applies() {
+        return state.versions.has(RuleChange.REPLACED_RATES_STAY_REPLACED);
     }
 
-    private static List<Long> ratesOf(Instrument terms) {
-        Rates rates = terms.rates();
-        return List.of(
-                rates.longRate(),
-                rates.shortRate(),
-                rates.optionRate(),
-                rates.moveDown(),
-                rates.moveUp(),
-                rates.addonRate(),
-                terms.contractMargin());
+    private void change(Row old, Row given, boolean isWhole, String makesWhole) {
+        List<String> changed = given.terms.keySet().stream()
+                .filter(column -> !Objects.equals(old.terms.get(column), given.terms.get(column)))
+                .toList();
+        for (String column : isWhole && !state.propagation.isTaking() ? changed : List.<String>of()) {
+            if (rows.has(given.key(column))) {
+                throw new InvalidInputException(
+                        "this row's terms for %s were replaced at %s, so it looks like an old file's. To go back to its %s, send that with no %s"
+                                .formatted(
+                                        given.name,
+                                        Times.toInstant(rows.timeNs(given.key(column))),
+                                        column,
+                                        makesWhole));
+            }
+        }
+        changed.forEach(column -> rows.put(old.key(column), state.calendar.bodyNs()));
+    }
+
+    private static Row rowOf(Account account) {
+        Map<String, String> terms = new LinkedHashMap<>();
+        terms.put("method", account.method().name());
+        terms.put("house_multiplier", String.valueOf(account.houseMultiplier()));
+        return new Row(account.account(), "", terms);
+    }
+
+    /** It leaves out a contract's size and strike, which have checks of their own, and its feed, which flags if it is wrong. */
+    private static Row rowOf(String name, Instrument instrument) {
+        Rates rates = instrument.rates();
+        RiskTerms risk = instrument.risk();
+        Map<String, String> terms = new LinkedHashMap<>();
+        terms.put("long_rate", String.valueOf(rates.longRate()));
+        terms.put("short_rate", String.valueOf(rates.shortRate()));
+        terms.put("option_rate", String.valueOf(rates.optionRate()));
+        terms.put("move_down", String.valueOf(rates.moveDown()));
+        terms.put("move_up", String.valueOf(rates.moveUp()));
+        terms.put("addon_rate", String.valueOf(rates.addonRate()));
+        terms.put("max_move", String.valueOf(rates.ownMaxMove()));
+        terms.put("leverage", String.valueOf(rates.leverage()));
+        terms.put("contract_margin", String.valueOf(instrument.contractMargin()));
+        terms.put("liquid_quantity", String.valueOf(instrument.liquidQuantity()));
+        terms.put("expiry", String.valueOf(instrument.expiry()));
+        terms.put("class", String.valueOf(risk.riskClass()));
+        terms.put("group", String.valueOf(risk.group()));
+        terms.put("offset", String.valueOf(risk.offset()));
+        terms.put("spread_margin", String.valueOf(risk.spreadMargin()));
+        terms.put("volatility", String.valueOf(risk.volatility()));
+        terms.put("interest_rate", String.valueOf(risk.interestRate()));
+        terms.put("yield", String.valueOf(risk.dividendYield()));
+        terms.put("settles", String.valueOf(risk.settles()));
+        return new Row(name, Long.toString(instrument.price()), terms);
     }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
+import org.shortfall.ledger.backoffice.definitions.UnclearGroups;
 import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
 import org.shortfall.ledger.backoffice.flags.EarlyFills;
 import org.shortfall.ledger.backoffice.payouts.Lapses;
@@ -35,10 +36,12 @@ public final class PriceDoubts {
     public final Confirmations confirmations;
     public final EarlyFills earlyFills;
     public final ManualPrices manual;
+    public final QuietPrices quiet;
     public final Lapses lapses;
     public final Unmentioned unmentioned;
     public final RedefinedHoldings redefinedHoldings;
     public final UndefinedClasses classes;
+    public final UnclearGroups groups;
     private final UnsettledExpiries expiries;
     private final Sections state;
 
@@ -52,10 +55,12 @@ public final class PriceDoubts {
         confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
         manual = new ManualPrices(state);
+        quiet = new QuietPrices(state);
         lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
         classes = new UndefinedClasses(state);
+        groups = new UnclearGroups(state);
         expiries = new UnsettledExpiries(state);
         state.instruments.onDefined(this::defined);
         state.adjustments.onChanged(this::adjusted);
@@ -84,6 +89,7 @@ public final class PriceDoubts {
     /** A tick that came as a record is now the instrument's latest. */
     void ticked(int id) {
         manual.ticked(id);
+        quiet.ticked(id);
         lagging.review(id);
         if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
             // The time of a price by hand decides which quotes go with it, even if the mark has hardly moved.
@@ -114,12 +120,14 @@ public final class PriceDoubts {
     void forget(int id) {
         unquoted.clear(id);
         manual.forget(id);
+        quiet.forget(id);
         history.clear(id);
     }
 
     /** The instrument's feed has named it. Its first tick may have moved no mark, and yet dates an option's quote. */
     void fed(int id) {
         manual.fed(id);
+        quiet.review(id);
         if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
             options.lookAgain(id);
         }
@@ -134,6 +142,7 @@ public final class PriceDoubts {
         if (state.doubts.isInForce()) {
             expiries.timeMovedFrom(beforeNs);
             manual.afterEpoch(epoch, beforeNs);
+            quiet.afterEpoch(epoch, beforeNs);
             lagging.afterEpoch();
             unquoted.afterEpoch();
             earlyFills.afterEpoch();
@@ -165,7 +174,9 @@ public final class PriceDoubts {
         }
         manual.follow(id);
         expiries.review(id);
+        quiet.ticked(id);
         classes.defined(old, id);
+        groups.defined(old, id);
     }
 
     private void adjusted(Adjustment old, int id) {
@@ -180,6 +191,7 @@ public final class PriceDoubts {
         if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
             options.lookAgain(id);
             manual.follow(id);
+            quiet.review(id);
         }
         if (now.settlement() != null) {
             unmentioned.settled(id);
