@@ -1,6 +1,7 @@
 package org.shortfall.audit;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,14 +40,15 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     Tag positionAt(long timeNs) {
         List<Stretch> stretches = stretches();
         Set<Crossing> crossings = new LinkedHashSet<>();
+        Set<Tag> stepsBack = new HashSet<>();
         RuntimeException brokenOff = null;
         for (int i = 0; i < stretches.size(); i++) {
             if (stretches.get(i).mayCross(timeNs)) {
-                RuntimeException failure = findCrossings(timeNs, stretches.get(i), crossings);
+                RuntimeException failure = findCrossings(timeNs, stretches.get(i), crossings, stepsBack);
                 brokenOff = failure == null ? brokenOff : failure;
                 if (i > 0 && failure == null && crossings.stream().allMatch(Crossing::isJump)) {
                     // The jump may have ended a slow clock's run, which began before this stretch's snapshot.
-                    var _ = findCrossings(timeNs, stretches.get(i - 1), crossings);
+                    var _ = findCrossings(timeNs, stretches.get(i - 1), crossings, stepsBack);
                 }
             }
         }
@@ -67,6 +69,11 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
                                     crossings.stream()
                                             .map(each -> each.last.position())
                                             .toList()));
+        } else if (!stepsBack.isEmpty()) {
+            // The jump is no sign that the shard was idle then.
+            throw new InvalidInputException(
+                    "a clock was stepped near %s, and no position has that time: ask by position"
+                            .formatted(Times.format(timeNs)));
         }
         return crossings.iterator().next().last;
     }
@@ -85,8 +92,9 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
         return history.hasFirstEntry() ? stretches : stretches.subList(1, stretches.size());
     }
 
-    /** Adds those of one stretch. Returns a failure if the journal breaks off while it is short of the time. */
-    private @Nullable RuntimeException findCrossings(long timeNs, Stretch stretch, Set<Crossing> crossings) {
+    /** Adds those of one stretch, and its steps back. Returns a failure if the journal breaks off while it is short of the time. */
+    private @Nullable RuntimeException findCrossings(
+            long timeNs, Stretch stretch, Set<Crossing> crossings, Set<Tag> stepsBack) {
         Reconstruction reconstruction = empty();
         ShardState state = reconstruction.state();
         try (Replay replay = history.from(stretch.from)) {
@@ -96,6 +104,8 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
                 Tag next = state.tag();
                 if (last[0].timeNs() <= timeNs && next.timeNs() > timeNs) {
                     crossings.add(new Crossing(last[0], next));
+                } else if (last[0].timeNs() - next.timeNs() > TagCounter.MOST_HELD_BACK_NS) {
+                    stepsBack.add(next);
                 }
                 last[0] = next;
             };

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Executions;
 import org.shortfall.ledger.PlainShard;
@@ -176,6 +177,24 @@ class AuditTest {
         assertThat(audit.positionAt(SECONDS.toNanos(100)).position()).isEqualTo(10);
         assertThat(audit.positionAt(SECONDS.toNanos(550)).position()).isEqualTo(85);
         assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(450))).hasMessageContaining("positions [45, 75]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"28800,25,27", "28800,38,43", "-28800,25,27", "-28800,38,43"})
+    void aTimeThatWrongClocksPassedOverIsRefused(long errorS, int firstWrong, int lastWrong) {
+        Audit audit = journalDated(i -> 100_000 + i + (i >= firstWrong && i <= lastWrong ? errorS : 0));
+        assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(100_001 + firstWrong)))
+                .hasMessageContaining("ask by position");
+    }
+
+    /** The same dates come of slow clocks from position 28 on that are put right at 30, and then 26 is right. */
+    @Test
+    @ExpectedToFail(
+            value = "a time in which the shard was idle is taken for that which fast clocks showed earlier",
+            withExceptions = AssertionError.class)
+    void anIdleTimeThatFastClocksHadShownFindsItsOwnPosition() {
+        Audit audit = journalDated(i -> 100_000 + i + (i >= 25 && i <= 27 ? 600 : i >= 30 ? 3_600 : 0));
+        assertThat(audit.positionAt(SECONDS.toNanos(100_626)).position()).isEqualTo(29);
     }
 
     private Audit journalDated(IntToLongFunction secondsAtPosition) {

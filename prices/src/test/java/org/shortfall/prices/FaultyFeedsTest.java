@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
 
@@ -140,6 +141,18 @@ class FaultyFeedsTest {
                     .isLessThanOrEqualTo((shard.site(B).ageMs(0) + 5) * MS);
         });
         assertWorstAges("partial", 2_000, 35, 80, 100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site whose feed skips a tick with no gap understates ages until another site has relayed it",
+            withExceptions = AssertionError.class)
+    void soDoesTheSiteThatLosesThem() {
+        feed.at(A).losesOddInstruments = true;
+        for (int ms = 0; ms < 2_000; ms++, shard.time.runMs(1)) {
+            assertThat(feed.missingForNs(shard.site(A)))
+                    .isLessThanOrEqualTo((shard.site(A).ageMs(0) + 5) * MS);
+        }
     }
 
     @Test

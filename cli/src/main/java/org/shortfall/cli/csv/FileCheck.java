@@ -208,11 +208,12 @@ public final class FileCheck {
                 holders.add(position.account());
             }
             row.unknownTime(input).ifPresent(unknownTimes::add);
-            if (input instanceof Trade trade
-                    && row instanceof QualifiedRow qualified
-                    && qualified.statedTerms(trade) instanceof StatedTerms stated) {
+            StatedTerms stated = input instanceof Trade trade && row instanceof QualifiedRow qualified
+                    ? qualified.statedTerms(trade)
+                    : null;
+            if (stated != null) {
                 statedTerms.merge(
-                        List.of(trade.account(), trade.instrument()),
+                        List.of(stated.account(), stated.instrument()),
                         stated,
                         BinaryOperator.minBy(Comparator.comparing(StatedTerms::id)));
             }
