@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import org.shortfall.fix.Numbering.Request;
 import quickfix.Message;
 import quickfix.Session;
@@ -15,6 +16,7 @@ import quickfix.field.BusinessRejectRefID;
 import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.NextExpectedMsgSeqNum;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 import quickfix.field.SenderCompID;
@@ -74,7 +76,22 @@ record EngineSession(Session session) {
 
     /** A Heartbeat as from the counterparty. The engine sees no reports, and would take a busy session for a dead one. */
     String signOfLife() {
-        Message message = ofType(MsgType.HEARTBEAT);
+        return asFromCounterparty(ofType(MsgType.HEARTBEAT));
+    }
+
+    /** The ResendRequest that a Logon implies if its NextExpectedMsgSeqNum (789) is before our own Logon's number. */
+    Optional<String> requestImpliedBy(FixEnvelope logon) {
+        int expected = logon.number(NextExpectedMsgSeqNum.FIELD);
+        if (expected <= 0 || expected >= session.getExpectedSenderNum() - 1) {
+            return Optional.empty();
+        }
+        Message message = ofType(MsgType.RESEND_REQUEST);
+        message.setInt(BeginSeqNo.FIELD, expected);
+        message.setInt(EndSeqNo.FIELD, 0);
+        return Optional.of(asFromCounterparty(message));
+    }
+
+    private String asFromCounterparty(Message message) {
         Message.Header header = message.getHeader();
         header.setString(BeginString.FIELD, id().getBeginString());
         header.setString(SenderCompID.FIELD, id().getTargetCompID());

@@ -247,7 +247,8 @@ final class FixReceiver {
         handshake = null;
         isAtEngine = false;
         refusal = "";
-        link = new Link(parts, done, earlier(done.copies()));
+        link = new Link(parts, done, earlier(done.copies(), done.connection));
+        engine.requestImpliedBy(done.held.getFirst()).ifPresent(done.from::pass);
         boolean mustEnd = false;
         for (FixEnvelope message : done.held.subList(1, done.held.size())) {
             mustEnd |= !take(done.from, message);
@@ -256,8 +257,10 @@ final class FixReceiver {
     }
 
     /** The node's own file counts only while the journal has nothing, as just after an upgrade. */
-    private List<Earlier> earlier(CopyFinder.Copies answers) {
-        List<SessionCopy> copies = answers.newest();
+    private List<Earlier> earlier(CopyFinder.Copies answers, long beginning) {
+        List<SessionCopy> copies = answers.newest().stream()
+                .filter(copy -> copy.latest().connection() != beginning)
+                .toList();
         List<Earlier> all = new ArrayList<>();
         for (SessionCopy copy : copies) {
             SessionProgress latest = copy.latest();

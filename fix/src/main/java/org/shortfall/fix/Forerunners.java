@@ -36,6 +36,9 @@ final class Forerunners {
 
     private final SequencedSet<Long> continued = new LinkedHashSet<>();
 
+    /** A resent report has shown whose numbering it goes on with, though that may not be the basis's. */
+    private boolean isProved;
+
     /** {@code earlier} is oldest first. */
     Forerunners(List<Earlier> earlier, int logonNumber, boolean reset) {
         this.earlier = earlier;
@@ -92,6 +95,7 @@ final class Forerunners {
 
     /** A report has been resent. It may show that the numbering is that of another connection than was thought. */
     void onResent(Landmark report) {
+        isProved |= earlier.stream().anyMatch(each -> each.bookmark.landmark().equals(report));
         takeUp(each -> each.bookmark.landmark().equals(report));
     }
 
@@ -103,7 +107,7 @@ final class Forerunners {
         if (basis != null && basis.isOpen() && continued.contains(basis.connection)) {
             return true;
         }
-        List<Earlier> lost = openAndOurs();
+        List<Earlier> lost = isProved ? List.of() : openAndOurs();
         takeUp(lost::contains);
         return !lost.isEmpty();
     }

@@ -39,6 +39,7 @@ final class Handshake {
     private final Scheduler scheduler;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> copies;
+    private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> newer;
     private long serial;
     private long firstToldNs;
     private long toldNs;
@@ -69,6 +70,7 @@ final class Handshake {
             scheduler.after(PATIENCE, () -> known.complete(false));
         }
         long nowNs = scheduler.monotonicNs();
+        lookAgain(nowNs);
         if (copies.getNow(Optional.empty()).isPresent() && (serial == 0 || nowNs - toldNs > REPEAT_AFTER_NS)) {
             firstToldNs = serial == 0 ? nowNs : firstToldNs;
             toldNs = nowNs;
@@ -76,6 +78,17 @@ final class Handshake {
             // A shard that still answers this late shows that the trouble is the silent shard's, and not this site's.
             boolean isLate = nowNs - firstToldNs >= Reporter.SHARD_PATIENCE.toNanos();
             var _ = (isLate ? told.anywhere() : told.everywhere()).thenRun(() -> known.complete(true));
+        }
+    }
+
+    /** A Logon that was dialled may wait for its answer while other nodes' connections come and go. */
+    private void lookAgain(long nowNs) {
+        if (newer != null && newer.isDone()) {
+            copies = newer.join().isPresent() ? newer : copies;
+            newer = null;
+        }
+        if (newer == null && held.isEmpty() && isKnown() && nowNs - toldNs > REPEAT_AFTER_NS) {
+            newer = reporter.copies(PATIENCE);
         }
     }
 

@@ -1,4 +1,5 @@
 package org.shortfall.fix;
+import org.shortfall.fix.VenueRun.Conduct;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,27 +34,32 @@ class AnyVenueTest {
     @Test
     void aWellBehavedVenueEndsWithExactFiguresAndFlagsNobody() {
         // Each run checks its own flags, unless the cluster can't know better. That must be rare.
-        assertThat(unflaggedAccounts(false)).isGreaterThanOrEqualTo(4L * SEEDS * 99 / 100);
+        assertThat(unflaggedAccounts(Conduct.WELL_BEHAVED)).isGreaterThanOrEqualTo(4L * SEEDS * 99 / 100);
     }
 
     @Test
     void anUnrulyVenueLeavesEveryAccountExactOrFlagged() {
         // Flagging everybody would pass too, so a good share must end with no flag.
-        assertThat(unflaggedAccounts(true)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
+        assertThat(unflaggedAccounts(Conduct.UNRULY)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
     }
 
-    private static long unflaggedAccounts(boolean isUnruly) {
+    @Test
+void soDoesOneThatMisbehavesWheneverThatLeavesASign() {
+assertThat(unflaggedAccounts(Conduct.RECKLESS)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
+}
+
+private static long unflaggedAccounts(Conduct conduct) {
         Map<Long, String> failures = new TreeMap<>();
         AtomicLong unflagged = new AtomicLong();
         LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
-            try (VenueRun run = new VenueRun(seed, isUnruly)) {
+            try (VenueRun run = new VenueRun(seed, conduct)) {
                 unflagged.addAndGet(run.play());
             } catch (AssertionError | RuntimeException e) {
                 failures.put(seed, e.toString().replaceAll("\\s+", " "));
             }
         });
         failures.forEach((seed, failure) ->
-                System.out.printf("%s seed %d: %s%n", isUnruly ? "unruly" : "well-behaved", seed, failure));
+                System.out.printf("%s seed %d: %s%n", conduct, seed, failure));
         assertThat(failures.keySet()).as("the seeds that failed").isEmpty();
         return unflagged.get();
     }

@@ -1193,4 +1193,26 @@ class BookerTest {
         book(summary("17=U|37=C"), report("17=5|37=D|" + at(0, "12:00:07")));
         assertHolds("ACME 40", "BETA -30");
     }
+
+    @ParameterizedTest
+    @CsvSource({"O, true", "O, false", "CHILD, true", "CHILD, false"})
+    void aNodeThatTakesOverBetweenTheFormsOfASpreadFindsTheFirst(String order, boolean isSummaryFirst) {
+        String[] summary = {summary("17=S")};
+        String[] legs = {report("17=1|442=2|37=" + order), sale("17=2|442=2|37=" + order)};
+        book(isSummaryFirst ? summary : legs);
+        restart();
+        book(isSummaryFirst ? legs : summary);
+        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(order.equals("CHILD"));
+    }
+
+    @Test
+    void aLegThatWasPairedBeforeARestartDoesNotStandForAnEqualOne() {
+        book(summary("17=S"), report("17=1|442=2"), sale("17=2|442=2"));
+        restart();
+        book(report("17=3|442=2"), sale("17=4|442=2"));
+        assertFlagged("ACME 10", "BETA -10");
+        book(summary("17=T"));
+        assertHolds("ACME 20", "BETA -20");
+    }
 }

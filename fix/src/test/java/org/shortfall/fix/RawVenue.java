@@ -32,6 +32,13 @@ final class RawVenue implements AutoCloseable {
         await("A");
     }
 
+    /** For a call that the cluster has made. */
+    RawVenue(Socket call, FixSession session) throws IOException {
+        this.session = session;
+        socket = call;
+        in = new BufferedInputStream(socket.getInputStream());
+    }
+
     /** The body of a report that buys one ACME at 49, and so adds 1 to the account's equity. */
     static String fill(String account, String execId) {
         return "17=%s|150=F|1=%s|55=ACME|54=1|32=1|31=49|75=%s|"

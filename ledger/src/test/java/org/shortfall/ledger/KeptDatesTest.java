@@ -70,6 +70,18 @@ class KeptDatesTest {
         requireOldestRefused();
     }
 
+    @Test
+    void aTradeThatIsSentAgainJustAfterItsDateWasDroppedFlagsNobody() {
+        setDay(9);
+        fillDays(0, 8);
+        rig = Rig.restored(rig.snapshot().chunks, 1, 1);
+        assertThat(rig.apply(trade(0, "A", "ACME"), trade(1, "A", "ACME")).outcomes())
+                .containsOnly(REFUSED);
+        assertThat(rig.margin("A").incomplete()).isFalse();
+        rig.apply(new Execution(id(0, "A"), "", "ACME", 999, 1, 1));
+        assertThat(rig.margin("A").incomplete()).isTrue();
+    }
+
     private void dismissOnceItsDateIsDropped() {
         long position =
                 rig.apply(trade(0, "A", "ACME"), trade(0, "B", "TYPO")).tag().position();

@@ -17,6 +17,9 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     /** The ExecID of a buy that a shard dates with its upgrade to version 3, if the account had reports of that date by then. */
     public static final String UPGRADE = "reports from before version 3";
 
+    /** Ends the refusal of a trade whose date was dropped just after the trade was saved. Nothing is missing. */
+    public static final String SAVED_BEFORE = "it was saved before that date was dropped";
+
     /** A Friday evening's trade can be dated Tuesday. Later dates would push the current ones out of the shards. */
     public static final int MOST_DAYS_AHEAD = 4;
 

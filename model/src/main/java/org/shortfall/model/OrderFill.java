@@ -20,6 +20,9 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** Goes before the ExecID of a summary with no leg prices, in a name of the leg that bears its charges. */
     public static final String SUMMARY = "charged summary ";
 
+    /** Begins an alias that only helps to find a leg. If several legs are given the same one, the first keeps it. */
+    public static final String HINT = "hint of ";
+
     public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
 
     public OrderFill {

@@ -15,6 +15,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Result;
 import org.shortfall.fix.reports.Planner.Plan;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
@@ -187,6 +188,7 @@ public final class Booker {
     }
 
     private static Judged judged(Ack ack) {
-        return new Judged(ack.outcome(), ack.reason());
+        return new Judged(
+                ack.reason().endsWith(ExecutionId.SAVED_BEFORE) ? Outcome.DUPLICATE : ack.outcome(), ack.reason());
     }
 }

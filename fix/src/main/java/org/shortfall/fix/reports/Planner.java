@@ -163,11 +163,14 @@ final class Planner {
     private void addLookUps(Notice notice, boolean wasRefused, List<ExecutionId> wanted) {
         switch (notice) {
             case Notice.Traded traded
-            when wasRefused || spreads.asksAbout(traded) ->
+            when wasRefused || spreads.asksAbout(traded) -> {
                 wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
+                wanted.addAll(BookedLegs.toLookUp(traded.execution(), false));
+            }
             case Notice.Spread spread -> {
                 wanted.addAll(Spreads.signs(spread.id(), spread.order()));
                 wanted.addAll(Spreads.namesInAFile(spread));
+                spread.legs().forEach(leg -> wanted.addAll(BookedLegs.toLookUp(leg, true)));
             }
             case Notice.Amended amended ->
                 amended.target()

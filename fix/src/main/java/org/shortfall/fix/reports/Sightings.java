@@ -113,6 +113,11 @@ final class Sightings {
         return at.map(Sighting::trade);
     }
 
+    /** Nothing if its name is taken. One that is on its way goes again, since this may be the batch that failed to save it. */
+    List<ExecutionAlias> toSave(ExecutionAlias alias) {
+        return !has(alias.id()) || onItsWay(alias.id()).equals(Optional.of(alias)) ? List.of(alias) : List.of();
+    }
+
     boolean has(ExecutionId id) {
         return !among(List.of(id)).isEmpty();
     }

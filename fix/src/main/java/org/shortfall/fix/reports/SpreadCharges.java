@@ -136,17 +136,18 @@ final class SpreadCharges {
     }
 
     private boolean isSaved(ExecutionId name, List<Input> notes) {
-        return sightings.has(name)
-                || notes.stream()
-                        .anyMatch(note -> note instanceof ExecutionAlias alias
-                                && alias.id().equals(name));
+        return sightings.has(name) || isAmong(name, notes);
     }
 
-    /** One that is on its way goes again, since this may be the batch that failed to save it. */
+    private static boolean isAmong(ExecutionId name, List<Input> notes) {
+        return notes.stream()
+                .anyMatch(note ->
+                        note instanceof ExecutionAlias alias && alias.id().equals(name));
+    }
+
     private void save(ExecutionAlias choice, List<Input> notes) {
-        if (!isSaved(choice.id(), notes)
-                || sightings.onItsWay(choice.id()).filter(choice::equals).isPresent()) {
-            notes.add(choice);
+        if (!isAmong(choice.id(), notes)) {
+            notes.addAll(sightings.toSave(choice));
         }
     }
 

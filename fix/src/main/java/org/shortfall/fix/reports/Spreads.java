@@ -52,6 +52,7 @@ final class Spreads {
 
     private final Sightings sightings;
     private final SequencedMap<Key, SpreadOrder> recent = new LinkedHashMap<>();
+    private final BookedLegs booked;
     private final PlainFills plain = new PlainFills();
 
     /** For the figures of each leg that was lately booked from a summary, that summary. */
@@ -62,6 +63,7 @@ final class Spreads {
 
     Spreads(Sightings sightings) {
         this.sightings = sightings;
+        booked = new BookedLegs(sightings);
     }
 
     /** Whether {@link #fill} will ask the cluster about it, as far as earlier batches show. */
@@ -108,7 +110,12 @@ final class Spreads {
         Execution fill = traded.execution();
         sightings.fetch(signs(fill.id(), traded.order()));
         boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
-        if (books && traded.isLeg() && !order.hasSummary && mayBeAnotherOrders(List.of(fill), false)) {
+        if (books
+                && traded.isLeg()
+                && !order.hasSummary
+                && (mayBeAnotherOrders(List.of(fill), false)
+                        || (!sightings.has(fromReports(fill.id(), traded.order()))
+                                && booked.twinOf(fill, false).isPresent()))) {
             return leftInDoubt(List.of(fill));
         }
         order.hasMarkedLeg |= traded.isLeg();
@@ -137,8 +144,7 @@ final class Spreads {
     /** Unlike a choice, an alias stays out of the account's activity and of suspense, so any plain order can have one. */
     private List<ExecutionAlias> markIfFirst(Execution fill, String order) {
         ExecutionId id = firstFill(fill.id(), order, fill.id().side());
-        ExecutionAlias alias = new ExecutionAlias(id, fill.id().execId());
-        return !sightings.has(id) || sightings.onItsWay(id).equals(Optional.of(alias)) ? List.of(alias) : List.of();
+        return sightings.toSave(new ExecutionAlias(id, fill.id().execId()));
     }
 
     /** What is saved, one or another, once a fill of the order has been booked from a report of its own. */
@@ -165,7 +171,12 @@ final class Spreads {
                                 .and(reported.map(leg -> choose(fromReports, leg))
                                         .orElse(List.of()));
                     }
-                    if (!isChosen && (mayBeAnotherOrders(legs, true) || areAllPlainFills(legs))) {
+                    if (!isChosen
+                            && (mayBeAnotherOrders(legs, true)
+                                    || areAllPlainFills(legs)
+                                    || legs.stream()
+                                            .anyMatch(leg ->
+                                                    booked.twinOf(leg, true).isPresent()))) {
                         return leftInDoubt(legs);
                     }
                     if (isInAFile(spread)) {
@@ -267,13 +278,20 @@ final class Spreads {
                 List.of(), legs.stream().map(leg -> Step.unbooked(leg, cause)).toList(), cause);
     }
 
-    private static Step take(SpreadOrder order, List<Execution> legs, boolean isSummary, boolean books) {
+    private Step take(SpreadOrder order, List<Execution> legs, boolean isSummary, boolean books) {
         List<Input> notes = new ArrayList<>();
         for (Execution leg : legs) {
             ExecutionId id = leg.id();
+            if (order.pair(leg, isSummary).isEmpty() && !books) {
+                booked.twinOf(leg, isSummary).ifPresent(earlier -> order.pair(earlier, !isSummary));
+            }
             ExecutionId twin = order.pair(leg, isSummary).orElse(null);
+            if (books && (isSummary || order.hasMarkedLeg)) {
+                notes.addAll(booked.hintOf(leg, isSummary));
+            }
             if (twin != null && !twin.equals(id)) {
                 notes.add(books ? new ExecutionAlias(twin, id.execId()) : new ExecutionAlias(id, twin.execId()));
+                notes.add(BookedLegs.paired(books ? id : twin));
             } else if (twin == null && !books) {
                 notes.add(Step.unbooked(
                         leg,

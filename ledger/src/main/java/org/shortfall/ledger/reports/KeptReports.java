@@ -1,5 +1,7 @@
 package org.shortfall.ledger.reports;
 
+import static org.shortfall.ledger.snapshot.Hashes.mix;
+
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,6 +37,8 @@ import org.shortfall.storage.identities.KeyedLog;
 public final class KeptReports implements Section {
     /** Before version 4 a log was full at this size. */
     private static final long FORMER_FULL_BYTES = 3L << 30;
+
+    public final LateReports late = new LateReports();
 
     private final NameTables names;
     private final IdentityStore store;
@@ -174,6 +178,33 @@ public final class KeptReports implements Section {
         if (id instanceof ExecutionId) {
             log.noteAccount(key);
         }
+    }
+
+    /** Whether a date could be dropped by tomorrow. It is false for any trade that is reported on time. */
+    public boolean mayBeDroppedSoon(long day) {
+        return day <= TimeUnit.NANOSECONDS.toDays(entryTimeNs.getAsLong()) - ExecutionId.KEPT_TRADE_DATES + 1
+                && isInEffect.test(RuleChange.REFUSED_TRADES_FLAGGED);
+    }
+
+    /** Follows the saving of a new trade, whose figures have this fingerprint. */
+    public void noteIfLate(ExecutionId id, long figures) {
+        if (mayBeDroppedSoon(logKey(id))) {
+            late.add(fingerprint(id, figures));
+        }
+    }
+
+    /** Whether the trade was lately saved under a date that has been dropped since. */
+    public boolean wasDroppedWithItsDate(ExecutionId id, long figures) {
+        return logKey(id) < floor && late.has(fingerprint(id, figures));
+    }
+
+    private long fingerprint(ExecutionId id, long figures) {
+        long hash = mix(logKey(id), figures);
+        for (byte each : codec.key(id)) {
+            hash = mix(hash, each);
+        }
+        // The queue keeps the least number to stand for none.
+        return hash | 1;
     }
 
     /** A new, empty batch, which is meant to be used again and again. */

@@ -51,6 +51,7 @@ public enum Part {
     REPORT_SEGMENTS(54),
     REPORTS(51),
     OLDEST_TRADE_DATE(55),
+    LATE_REPORTS(49),
     ORIGINALS(52),
     REACH(53),
     NUMBER_LOG(57),

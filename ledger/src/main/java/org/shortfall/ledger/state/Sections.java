@@ -231,6 +231,7 @@ public final class Sections {
         sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);
         sections.put(Part.OLDEST_TRADE_DATE, reports.floor());
+        sections.put(Part.LATE_REPORTS, reports.late);
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);

@@ -147,6 +147,7 @@ public final class ExecutionRows implements FillJudge {
         boolean choosesAForm = execIds.length(row) >= LEGS.length
                 && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
         return (choosesAForm && otherNames.areKnown())
+                || state.reports.mayBeDroppedSoon(rows.postings.executions().tradeDay(row))
                 || (otherSources.areCompared()
                         && keys.isUnderOtherSource(
                                 keyOfRow[row],

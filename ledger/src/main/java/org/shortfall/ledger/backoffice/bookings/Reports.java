@@ -109,6 +109,9 @@ public final class Reports {
         if (isRepeat || before != null || !elsewhere.isEmpty()) {
             return isRepeat ? Verdict.DUPLICATE : repeats.conflict(id, execution);
         }
+        if (kept.wasDroppedWithItsDate(id, bookings.fingerprint(execution))) {
+            return Verdict.refused("trade date " + id.tradeDate() + " is too old: " + ExecutionId.SAVED_BEFORE);
+        }
         requireRoom(id, execution);
         int instrument = bookings.instrumentOf(execution);
         if (instruments.refusesTrade(instrument, execution.price())) {
@@ -120,6 +123,7 @@ public final class Reports {
             return repeats.refuse(id, execution, Suspense.FULL);
         }
         kept.put(id, Kept.Root.of(execution));
+        kept.noteIfLate(id, bookings.fingerprint(execution));
         bookings.charges.noteNew(execution);
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         afterNamed(id);
@@ -247,7 +251,8 @@ public final class Reports {
         }
         if (kept.get(alias.id()) != null) {
             Kept.Link before = linkTo(alias.id());
-            return before != null && before.root().equals(link.root())
+            boolean isHint = otherNames.areKnown() && alias.id().execId().startsWith(OrderFill.HINT);
+            return isHint || (before != null && before.root().equals(link.root()))
                     ? Verdict.DUPLICATE
                     : repeats.conflict(alias.id(), alias);
         }
