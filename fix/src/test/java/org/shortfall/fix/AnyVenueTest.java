@@ -1,5 +1,4 @@
 package org.shortfall.fix;
-import org.shortfall.fix.VenueRun.Conduct;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.shortfall.fix.VenueRun.Conduct;
 
 /** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
 class AnyVenueTest {
@@ -44,11 +44,11 @@ class AnyVenueTest {
     }
 
     @Test
-void soDoesOneThatMisbehavesWheneverThatLeavesASign() {
-assertThat(unflaggedAccounts(Conduct.RECKLESS)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
-}
+    void soDoesOneThatMisbehavesWheneverThatLeavesASign() {
+        assertThat(unflaggedAccounts(Conduct.RECKLESS)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
+    }
 
-private static long unflaggedAccounts(Conduct conduct) {
+    private static long unflaggedAccounts(Conduct conduct) {
         Map<Long, String> failures = new TreeMap<>();
         AtomicLong unflagged = new AtomicLong();
         LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
@@ -58,8 +58,7 @@ private static long unflaggedAccounts(Conduct conduct) {
                 failures.put(seed, e.toString().replaceAll("\\s+", " "));
             }
         });
-        failures.forEach((seed, failure) ->
-                System.out.printf("%s seed %d: %s%n", conduct, seed, failure));
+        failures.forEach((seed, failure) -> System.out.printf("%s seed %d: %s%n", conduct, seed, failure));
         assertThat(failures.keySet()).as("the seeds that failed").isEmpty();
         return unflagged.get();
     }

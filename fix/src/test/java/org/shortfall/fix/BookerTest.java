@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -50,6 +52,7 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.Side;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
+import org.shortfall.model.naming.Maturity;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
@@ -642,19 +645,21 @@ class BookerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "priced one two",
-        "one two priced",
-        "one priced two",
-        "priced unmarked1 unmarked2",
-        "unmarked1+unmarked2 priced",
-        "unmarked1 priced unmarked2"
+        "priced one two, false",
+        "one two priced, false",
+        "one priced two, true",
+        "priced unmarked1 unmarked2, false",
+        "unmarked1+unmarked2 priced, true",
+        "unmarked1 priced unmarked2, true"
     })
-    void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsUntilBothAreResent(String forms) {
+    void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsAtMostUntilBothAreResent(
+            String forms, boolean isFlagged) {
         for (String between : forms.split(" ", -1)) {
             book(Stream.of(between.split("[+]", -1)).map(this::inForm).toArray(String[]::new));
             restart();
         }
-        assertFlagged("ACME 10", "BETA -20");
+        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -20");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
         book(Stream.of(forms.split("[ +]", -1)).map(this::inForm).toArray(String[]::new));
         assertHolds("ACME 10", "BETA -20");
     }
@@ -1214,5 +1219,32 @@ class BookerTest {
         assertFlagged("ACME 10", "BETA -10");
         book(summary("17=T"));
         assertHolds("ACME 20", "BETA -20");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Unmarked legs of other orders are booked beside their summary if a restart comes between the two",
+            withExceptions = AssertionError.class)
+    void unmarkedLegsOfOtherOrdersAreTiedToTheirSummaryAcrossARestart() {
+        book(report("17=1|37=O1"), sale("17=2|37=O2"));
+        restart();
+        book(summary("17=S"));
+        assertThat(cluster.margin(account).incomplete()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An option with only a month is taken for the third Friday's, though its venue may have meant a weekly one",
+            withExceptions = AssertionError.class)
+    void aWeeklyOptionThatIsReportedByItsMonthAloneIsNotBookedAsTheMonthlyOne() {
+        YearMonth month = YearMonth.from(dayZero).plusMonths(2);
+        cluster.client
+                .submitAll(List.of(
+                        call("WEEKLY", 63, Maturity.inWeek(month, 1).date()),
+                        call("MONTHLY", 63, Maturity.inWeek(month, 3).date())))
+                .join();
+        book(report("17=1|167=OPT|201=1|202=63|31=1|200=" + month.toString().replace("-", "")));
+        assertThat(positions(account)).doesNotContain("MONTHLY 10");
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixSession;
@@ -81,6 +82,31 @@ class TakingUpTest {
                 venue.send(1, "A", "98=0|108=30|789=1|");
                 assertThat(venue.await("4")).contains("|34=1|", "|123=Y|");
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A connection that dies just after it began a new numbering is taken for a loss",
+            withExceptions = AssertionError.class)
+    void aNewNumberingThatGoesOnAfterACutIsNoLoss() {
+        Earlier yesterdays = new Earlier(1, true, true, new Bookmark(5, 5, new Landmark(3, 7), true), List.of());
+        Earlier cut = new Earlier(2, true, false, Bookmark.UNKNOWN, List.of());
+        Forerunners next = new Forerunners(List.of(yesterdays, cut), 9, false);
+        next.onResent(new Landmark(3, 8));
+        next.onNewNumbering();
+        assertThat(next.takeLoss()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A venue that trades and never logs on gives no sign",
+            withExceptions = AssertionError.class)
+    void aVenueThatNeverLogsOnFlagsItsAccounts(@TempDir Path folder) throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION))) {
+            cluster.buyer(SESSION, "A");
+            Thread.sleep(6000);
+            assertThat(cluster.margin("A").incomplete()).isTrue();
         }
     }
 

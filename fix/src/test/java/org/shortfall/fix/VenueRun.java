@@ -40,15 +40,15 @@ final class VenueRun implements AutoCloseable {
     private static final Duration PROMISED = Duration.ofSeconds(5);
 
     enum Conduct {
-WELL_BEHAVED,
-UNRULY,
-/** Unruly also before any report is saved, and while it is away. */
-RECKLESS
-}
+        WELL_BEHAVED,
+        UNRULY,
+        /** Unruly also before any report is saved, and while it is away. */
+        RECKLESS
+    }
 
-private final Timeline time;
+    private final Timeline time;
     private final boolean isUnruly;
-private final boolean isReckless;
+    private final boolean isReckless;
     private final List<LedgerShard> shards;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final ModelTrades trades;
@@ -66,8 +66,9 @@ private final boolean isReckless;
     /** Whether there are reports of which the cluster can have no sign yet, as they were made after a Logout. */
     private boolean hasUnsignedReports;
 
-    VenueRun(long seed, Conduct conduct) { isUnruly = conduct != Conduct.WELL_BEHAVED;
-isReckless = conduct == Conduct.RECKLESS;
+    VenueRun(long seed, Conduct conduct) {
+        isUnruly = conduct != Conduct.WELL_BEHAVED;
+        isReckless = conduct == Conduct.RECKLESS;
         time = new Timeline(seed);
         shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
         shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));
@@ -134,42 +135,49 @@ isReckless = conduct == Conduct.RECKLESS;
         } else if (choice < 91) {
             harmCluster();
         } else if (choice < 94 && canBeChecked()) {
-            
+
             calm();
             time.pass(PROMISED);
             check();
-        } else if (isReckless) { misbehaveAtAnyTime(); } else if (isUnruly) { misbehave(); } }
+        } else if (isReckless) {
+            misbehaveAtAnyTime();
+        } else if (isUnruly) {
+            misbehave();
+        }
+    }
 
-/** One that keeps no reports, and has had none saved, is found out only by its next. */
-private boolean canBeChecked() {
-return isReckless ? venue.keepsReports() || hasSavedReport() : venue.keepsReports() && isKnown(SessionBookmark::answersProbes);
-}
+    /** One that keeps no reports, and has had none saved, is found out only by its next. */
+    private boolean canBeChecked() {
+        return isReckless
+                ? venue.keepsReports() || hasSavedReport()
+                : venue.keepsReports() && isKnown(SessionBookmark::answersProbes);
+    }
 
-private boolean hasSavedReport() {
-return !isRenumbered && isKnown(bookmark -> bookmark.fingerprint() != 0);
-}
+    private boolean hasSavedReport() {
+        return !isRenumbered && isKnown(bookmark -> bookmark.fingerprint() != 0);
+    }
 
-private void misbehaveAtAnyTime() {
-boolean isSettled = venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000;
-switch (time.random.nextInt(3)) {
-case 0 -> {
-if (!hasUnsignedReports) {
-venue.cut(time.chance(0.6));
-renumber();
-}
-}
-case 1 -> {
-if (isSettled || hasSavedReport()) {
-venue.loseStore();
-}
-}
-default -> {
-if (isSettled) {
-venue.skipAhead(time.random.nextInt(1, 5));
-}
-}
-}
-}
+    private void misbehaveAtAnyTime() {
+        boolean isSettled = venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000;
+        switch (time.random.nextInt(3)) {
+            case 0 -> {
+                if (!hasUnsignedReports) {
+                    venue.cut(time.chance(0.6));
+                    renumber();
+                }
+            }
+            case 1 -> {
+                if (isSettled || hasSavedReport()) {
+                    venue.loseStore();
+                }
+            }
+            default -> {
+                if (isSettled) {
+                    venue.skipAhead(time.random.nextInt(1, 5));
+                }
+            }
+        }
+    }
 
     private void logOn(boolean reset, boolean waits) {
         node = time.chance(0.5) ? node : time.random.nextInt(nodes.size());

@@ -16,6 +16,7 @@ import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
@@ -77,9 +78,9 @@ class KeptDatesTest {
         rig = Rig.restored(rig.snapshot().chunks, 1, 1);
         assertThat(rig.apply(trade(0, "A", "ACME"), trade(1, "A", "ACME")).outcomes())
                 .containsOnly(REFUSED);
-        assertThat(rig.margin("A").incomplete()).isFalse();
+        assertThat(rig.margin("A").reasons()).noneMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
         rig.apply(new Execution(id(0, "A"), "", "ACME", 999, 1, 1));
-        assertThat(rig.margin("A").incomplete()).isTrue();
+        assertThat(rig.margin("A").reasons()).anyMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
     }
 
     private void dismissOnceItsDateIsDropped() {

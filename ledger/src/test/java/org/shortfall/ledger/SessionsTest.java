@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.model.Account;
 import org.shortfall.model.Dismissal;
@@ -114,6 +115,14 @@ class SessionsTest {
         moved.vouch();
         assertThat(gapsAt(110)).isEmpty();
         assertThat(gapsAt(111)).containsExactly("V");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A gap flags every account, also those that never trade at its source",
+            withExceptions = AssertionError.class)
+    void aGapSparesAnAccountThatNeverTradesThere() {
+        assertThat(gapsAt(105)).isEmpty();
     }
 
     @Test
