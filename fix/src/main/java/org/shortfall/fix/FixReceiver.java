@@ -278,7 +278,8 @@ final class FixReceiver {
                         isOurs,
                         latest.state() == SessionProgress.State.LOGGED_OUT,
                         Bookmark.of(copy),
-                        latest.continues()));
+                        latest.continues(),
+                        latest.logonNumber()));
             }
         }
         boolean isJournaled = copies.stream().anyMatch(copy -> copy.latest().state() != SessionProgress.State.OPENING);

@@ -21,8 +21,19 @@ final class Forerunners {
      *
      * @param isOurs its loss is this node's to tell, as it was here, or some shard may not know of it
      * @param hasLoggedOut it left by a Logout, and was not merely covered or dismissed
+     * @param logonNumber see {@link SessionProgress}
      */
-    record Earlier(long connection, boolean isOurs, boolean hasLoggedOut, Bookmark bookmark, List<Long> continues) {
+    record Earlier(
+            long connection,
+            boolean isOurs,
+            boolean hasLoggedOut,
+            Bookmark bookmark,
+            List<Long> continues,
+            int logonNumber) {
+        Earlier(long connection, boolean isOurs, boolean hasLoggedOut, Bookmark bookmark, List<Long> continues) {
+            this(connection, isOurs, hasLoggedOut, bookmark, continues, 0);
+        }
+
         boolean isOpen() {
             return !bookmark.loggedOut();
         }
@@ -89,8 +100,15 @@ final class Forerunners {
             takeUp(each -> each.bookmark.next() <= logonNumber
                     && (each.bookmark.landmark().isKnown()
                             ? each.bookmark.landmark().equals(proved)
-                            : !proved.isKnown() || each.bookmark.next() == 1));
+                            : (!proved.isKnown() && !isRenumberedSince(each)) || each.bookmark.next() == 1));
         }
+    }
+
+    /** Whether a later connection logged on with a number that this one had used. */
+    private boolean isRenumberedSince(Earlier one) {
+        return one.isOpen()
+                && earlier.subList(earlier.indexOf(one) + 1, earlier.size()).stream()
+                        .anyMatch(later -> later.logonNumber != 0 && later.logonNumber < one.bookmark.next());
     }
 
     /** A report has been resent. It may show that the numbering is that of another connection than was thought. */

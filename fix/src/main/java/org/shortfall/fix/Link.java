@@ -281,7 +281,7 @@ final class Link {
         // An amendment that still waits is past the bookmark, so it is asked for again.
         early.releaseBefore(Integer.MAX_VALUE, firstMissing());
         report(State.DROPPED);
-        return new Earlier(connection, true, bookmark().loggedOut(), bookmark(), forerunners.continued());
+        return new Earlier(connection, true, bookmark().loggedOut(), bookmark(), forerunners.continued(), logonNumber);
     }
 
     /** Completes once a shard has the latest report. */

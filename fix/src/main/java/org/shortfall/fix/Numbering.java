@@ -72,8 +72,8 @@ final class Numbering {
         boolean landmarkFound;
         boolean landmarkGone;
         boolean reportResent;
-int firstResent = Integer.MAX_VALUE;
-int skipped;
+        int firstResent = Integer.MAX_VALUE;
+        int skipped;
         int firstSkipped;
     }
 
@@ -183,9 +183,9 @@ int skipped;
         int number = message.number();
         boolean known = isChecking(number) && message.equals(landmark) && !missing.contains(number);
         if (message.isKnown() && number < next && !has(number)) {
-recovery.reportResent = true;
-recovery.firstResent = Math.min(recovery.firstResent, number);
-}
+            recovery.reportResent = true;
+            recovery.firstResent = Math.min(recovery.firstResent, number);
+        }
         resendsReports |= recovery.reportResent;
         unprovenSkip = resendsReports ? 0 : unprovenSkip;
         // No report had come in the old numbering, so one under a number that it had used is of another.
@@ -405,10 +405,14 @@ recovery.firstResent = Math.min(recovery.firstResent, number);
             listener.onNewNumbering();
             listener.onEarlierLoss(
                     next, "it began a new numbering with no Logout seen, so the end of the old one may be gone");
-// A new numbering that has come this far has reports from early on. A store that was lost has only the latest.
-if (recovery.skipped > 0 && recovery.firstSkipped < recovery.firstResent) {
-listener.onLoss(recovery.firstSkipped, "it has no report from before %d, and skipped %s".formatted(recovery.firstResent, messages(recovery.skipped)));
-}
+            // A new numbering that has come this far has reports from early on. A store that was lost has only the
+            // latest.
+            if (recovery.skipped > 0 && recovery.firstSkipped < recovery.firstResent) {
+                listener.onLoss(
+                        recovery.firstSkipped,
+                        "it has no report from before %d, and skipped %s"
+                                .formatted(recovery.firstResent, messages(recovery.skipped)));
+            }
         }
         unprovenSkip = recovery.landmarkGone ? 0 : unprovenSkip;
         recovery = new Recovery();

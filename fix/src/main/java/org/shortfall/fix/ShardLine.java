@@ -103,7 +103,8 @@ final class ShardLine implements AutoCloseable {
                 status.state(),
                 status.bookmark(),
                 status.continues(),
-                timing));
+                timing,
+                status.logonNumber()));
         if (!status.isLast()) {
             acknowledged.put(status.connection(), new Acknowledged(status, scheduler.monotonicNs()));
         }

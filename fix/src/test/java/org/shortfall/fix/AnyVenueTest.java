@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.fix.VenueRun.Conduct;
 
 /** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
@@ -46,6 +48,15 @@ class AnyVenueTest {
     @Test
     void soDoesOneThatMisbehavesWheneverThatLeavesASign() {
         assertThat(unflaggedAccounts(Conduct.RECKLESS)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
+    }
+
+    /** A reset before any report was saved, and a store that was lost during an absence. */
+    @ParameterizedTest
+    @ValueSource(longs = {671, 2803})
+    void seedsThatOnceLostAFillWithNoFlag(long seed) {
+        try (VenueRun run = new VenueRun(seed, Conduct.RECKLESS)) {
+            assertThat(run.play()).isZero();
+        }
     }
 
     private static long unflaggedAccounts(Conduct conduct) {

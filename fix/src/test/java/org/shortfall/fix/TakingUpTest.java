@@ -41,6 +41,19 @@ class TakingUpTest {
     }
 
     @Test
+    void aConnectionWithNoReportIsNotTakenUpAcrossANewNumbering() {
+        Bookmark noReport = new Bookmark(3, 3, Landmark.NONE, false);
+        Forerunners next = new Forerunners(
+                List.of(
+                        new Earlier(1, false, false, noReport, List.of(), 1),
+                        new Earlier(2, true, false, noReport, List.of(), 1)),
+                5,
+                false);
+        next.onSameNumbering();
+        assertThat(next.continued()).containsExactly(2L);
+    }
+
+    @Test
     void theShardsHearOfALogonThatWaitsBehindAnotherConnection(@TempDir Path folder) throws Exception {
         try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION));
                 Counterparty _ = cluster.logOn(SESSION);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param continues the earlier connections that leave no doubt: this one goes on with their numbering, or has told of
  *     their loss
  * @param timing null until the shard has acknowledged a report on the connection
+ * @param logonNumber that of the counterparty's Logon, or zero if there is none, or all before it is accounted for
  */
 public record SessionProgress(
         String source,
@@ -22,7 +23,8 @@ public record SessionProgress(
         State state,
         SessionBookmark bookmark,
         List<Long> continues,
-        @Nullable Timing timing)
+        @Nullable Timing timing,
+        int logonNumber)
         implements Input.ForEveryShard {
     public static final int MOST_CONTINUED = 32;
 
@@ -58,9 +60,23 @@ public record SessionProgress(
             long heardNs,
             @Nullable Long provedNs) {}
 
+    public SessionProgress(
+            String source,
+            String session,
+            String node,
+            long connection,
+            long serial,
+            State state,
+            SessionBookmark bookmark,
+            List<Long> continues,
+            @Nullable Timing timing) {
+        this(source, session, node, connection, serial, state, bookmark, continues, timing, 0);
+    }
+
     /** The same report as another node passes it on, to a shard that its own node never told. */
     public SessionProgress secondHand() {
-        return new SessionProgress(source, session, node, connection, serial, state, bookmark, continues, SECOND_HAND);
+        return new SessionProgress(
+                source, session, node, connection, serial, state, bookmark, continues, SECOND_HAND, logonNumber);
     }
 
     public boolean isSecondHand() {
