@@ -58,7 +58,8 @@ class TakingUpTest {
         try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION));
                 Counterparty _ = cluster.logOn(SESSION);
                 Socket second = new Socket(
-                        "127.0.0.1", cluster.folder.config().node("a1").fixPort())) {
+                        InetAddress.getLoopbackAddress(),
+                        cluster.folder.config().node("a1").fixPort())) {
             FixCluster.await(() -> states(cluster).equals(List.of(SessionProgress.State.LOGGED_ON)));
             String logon = "98=0|108=30|554=" + cluster.folder.adminToken() + "|";
             second.getOutputStream()

@@ -1,0 +1,9 @@
+# A second copy that returned while a shard was down was told as a loss
+
+- **Found by:** A tester of the core (a model), with the recorder.
+- **How it showed:** Every account was flagged until an operator dismissed it.
+- **Cause:** While a shard can't be asked, a node answers for other nodes' connections too. Its guess at the numbering was the other copy's, and when that failed it saw a new numbering, although a resent report had shown whose it was.
+- **Fix:** A numbering that is proved to be an earlier connection's is no loss of any other.
+- **Test:** `TakingUpTest.aNumberingThatIsProvedToBeOneCopysIsNoLossOfTheOthers`.
+- **Left:** A second copy that really begins a new numbering during the outage is still told as a loss. The absent shard may never have heard of the first copy, and then nobody else would tell it.
+- **Cost:** Nothing.
