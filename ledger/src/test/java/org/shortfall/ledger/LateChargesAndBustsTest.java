@@ -7,10 +7,14 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Account;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
@@ -20,6 +24,8 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 
@@ -65,6 +71,82 @@ class LateChargesAndBustsTest {
 
         assertThat(desk.quantity("A", "NEW")).isEqualTo(1);
         assertThat(desk.rig.margin("A").reasons()).singleElement().asString().contains("commission");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0, -500, false", "false, 0, -500, false", "true, -500, -500, false", "true, -700, -700, true"})
+    void chargesAfterAStatementAreTakenUnlessItsBreakMayHaveThem(
+            boolean withCash, long change, long equity, boolean flagged) {
+        Desk desk = deskWithTrades();
+        reconcile(desk, 95, withCash, change);
+
+        desk.rig.apply(commission("one", 500), commission("one", 500));
+        desk.restart();
+
+        assertThat(desk.equity("A")).isEqualByComparingTo(BigDecimal.valueOf(equity));
+        assertThat(desk.rig.margin("A").incomplete()).isEqualTo(flagged);
+    }
+
+    @Test
+    void oneBreakStandsForOneTradesChargesAndALaterStatementEndsTheDoubt() {
+        Desk desk = deskWithTrades();
+        reconcile(desk, 95, true, -500);
+
+        desk.rig.apply(commission("one", 500), commission("two", 500));
+        reconcile(desk, 96, true, 0);
+        desk.restart();
+        assertThat(desk.rig.margin("A").reasons())
+                .extracting(reason -> reason.cause().label())
+                .containsExactly("charge_after_statement");
+
+        desk.clock(200);
+        reconcile(desk, 150, true, -500);
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+    }
+
+    @Test
+    void chargesBetweenAComparisonAndItsAdjustmentVoidIt() {
+        Desk desk = deskWithTrades();
+        desk.send(new CutOff("A", 95 * Desk.SECOND, true));
+        StatementAdjustment compared = adjustment(desk, 95, -500);
+
+        desk.send(commission("one", 500));
+
+        assertThat(desk.send(compared)).isEqualTo(Outcome.CONFLICT);
+        assertThat(desk.equity("A")).isEqualByComparingTo("-500");
+    }
+
+    @Test
+    void aCorrectionsChargesMayBeTheBreakOfAStatementSince() {
+        Desk desk = deskWithTrades();
+        desk.rig.apply(
+                commission("one", 500), new ExecutionCorrection(id("fix"), "one", "X", 2, 50 * ONE, 90 * Desk.SECOND));
+        desk.clock(200);
+        reconcile(desk, 150, true, -300);
+
+        desk.send(commission("fix", 800));
+
+        assertThat(desk.equity("A")).isEqualByComparingTo("-800");
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+    }
+
+    private static Desk deskWithTrades() {
+        Desk desk = new Desk(STOCK);
+        desk.clock(100);
+        desk.rig.apply(CutOff.ofOpening("A", Desk.SECOND), ACCOUNT, trade("one"), trade("two"));
+        return desk;
+    }
+
+    private static void reconcile(Desk desk, long second, boolean withCash, long change) {
+        desk.send(new CutOff("A", second * Desk.SECOND, withCash));
+        assertThat(desk.send(adjustment(desk, second, change))).isEqualTo(Outcome.SAVED);
+    }
+
+    private static StatementAdjustment adjustment(Desk desk, long second, long change) {
+        long position = desk.rig.ledger.applied().position();
+        List<OfCash> cash = change == 0 ? List.of() : List.of(new OfCash("USD", BigDecimal.valueOf(change)));
+        return new StatementAdjustment(
+                "A", second * Desk.SECOND, position, position, 0, true, List.of(), cash, "ann", "close");
     }
 
     private static Execution trade(String execId) {

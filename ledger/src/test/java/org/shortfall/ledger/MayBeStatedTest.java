@@ -465,16 +465,6 @@ class MayBeStatedTest {
     }
 
     @Test
-    void aStatementMayAllowForTheChargesThatALaterBustGaveBack() {
-        desk.send(FILL);
-        desk.rig.apply(
-                new FillBust("s", 2, FILL),
-                new CashMovement("bank", 1, "A", BigDecimal.ONE, "USD", 500 * HOUR, Purpose.FEE));
-
-        assertThat(inventory(30 * HOUR).accounts().getFirst().inexact()).isTrue();
-    }
-
-    @Test
     void anAccountOfCashAloneIsNotFlagged() {
         desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 7000));
         desk.restart();

@@ -130,6 +130,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "a statement changed this holding, and may lack that change's dividend: dismiss this if the change came after the ex time, or once a statement after the pay date is booked"),
+        CHARGE_AFTER_STATEMENT(
+                Flag.INCOMPLETE,
+                true,
+                "they were not taken, as a statement's cash break may have them: reconcile a later statement, or send what is lacking as cash and dismiss this"),
         DIVIDEND_IN_BREAK(
                 Flag.INCOMPLETE,
                 true,

@@ -71,7 +71,7 @@ public final class Bookings {
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
         payments = state.payments;
-        charges = new Charges(state, this::book);
+        charges = new Charges(state, this::book, this::bookLate);
         this.effects = effects;
     }
 
@@ -286,7 +286,7 @@ public final class Bookings {
             } else {
                 trades.trade(account, book, instrument, millionths, fill.price(), fill.timeNs());
             }
-            charges.booked(fill, amends ? postings.presentNs() : fill.timeNs());
+            charges.booked(fill, amends);
             if (suspectFills.isSuspect(instrument, fill.price(), fill.timeNs())) {
                 suspectFills.raise(account, fill.id(), instrument, millionths, fill.price(), fill.timeNs());
             }

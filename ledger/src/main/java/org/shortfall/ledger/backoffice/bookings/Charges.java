@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.shortfall.ledger.backoffice.statements.StatedCharges;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -38,9 +40,13 @@ final class Charges {
     private final Notes<Standing> notes;
     private final Consumer<CashMovement> book;
 
-    Charges(Sections state, Consumer<CashMovement> book) {
+    /** For cash that is dated at its trade and booked now, so that a statement from in between may or may not have it. */
+    private final Consumer<CashMovement> bookLate;
+
+    Charges(Sections state, Consumer<CashMovement> book, Consumer<CashMovement> bookLate) {
         this.state = state;
         this.book = book;
+        this.bookLate = bookLate;
         notes = new Notes<>(state.reports, Charge.OF, Standing.class);
     }
 
@@ -144,14 +150,13 @@ final class Charges {
         boolean isBooked = !state.suspense.holdsLike(trade);
         if (isBooked) {
             added = inCurrencies(trade, added);
-            if (replaces && before.isPaid) {
-                pay(id, before.charges, true, state.postings.presentNs());
-            }
-            if (rank.depth() > 0) {
-                pay(id, added, false, state.postings.presentNs());
-            } else if (!state.cutOffs.coversTrade(state.names.accounts().id(id.account()), trade.timeNs())) {
-                // Otherwise the statement's cash has them.
-                pay(id, added, false, trade.timeNs());
+            List<Charge> replaced = replaces && before.isPaid ? before.charges : List.of();
+            List<CashMovement> changes = Stream.concat(movements(trade, replaced, true), movements(trade, added, false))
+                    .toList();
+            if (state.cutOffs.coversCash(state.names.accounts().id(id.account()), trade.timeNs())) {
+                payAfterStatement(trade, changes);
+            } else {
+                changes.forEach(rank.depth() > 0 ? bookLate : book);
             }
         }
         added.addAll(0, kept);
@@ -159,12 +164,23 @@ final class Charges {
         return Verdict.SAVED;
     }
 
-    /** Follows the booking of a trade, which happened at this time. */
-    void booked(Trade trade, long timeNs) {
+    private void payAfterStatement(Trade trade, List<CashMovement> changes) {
+        changes.stream()
+                .collect(Collectors.groupingBy(CashMovement::currency, TreeMap::new, Collectors.toList()))
+                .forEach((currency, alike) -> {
+                    BigDecimal net = alike.stream().map(CashMovement::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+                    if (new StatedCharges(state).isLacked(trade, currency, net)) {
+                        alike.forEach(bookLate);
+                    }
+                });
+    }
+
+    /** Follows the booking of a trade. It is late if it is a correction, or an operator has let it past a cut-off. */
+    void booked(Trade trade, boolean isLate) {
         Standing standing = standing(trade);
         if (!standing.isPaid && !standing.charges.isEmpty() && trade.id() instanceof ExecutionId id) {
             List<Charge> charges = inCurrencies(trade, standing.charges);
-            pay(id, charges, false, timeNs);
+            movements(trade, charges, false).forEach(isLate ? bookLate : book);
             notes.put(id, new Standing(charges, standing.rank, true));
         }
     }
@@ -177,7 +193,7 @@ final class Charges {
     void reversed(Trade trade) {
         Standing standing = standing(trade);
         if (standing.isPaid && trade.id() instanceof ExecutionId id) {
-            pay(id, standing.charges, true, state.postings.presentNs());
+            movements(trade, standing.charges, true).forEach(bookLate);
             notes.put(id, new Standing(standing.charges, standing.rank, false));
         }
     }
@@ -214,14 +230,17 @@ final class Charges {
         return named;
     }
 
-    private void pay(ExecutionId id, List<Charge> charges, boolean isRefund, long timeNs) {
-        for (Charge charge : charges) {
-            BigDecimal amount = isRefund ? charge.amount() : charge.amount().negate();
-            if (amount.signum() != 0) {
-                book.accept(new CashMovement(
-                        id.source(), 0, id.account(), amount, charge.currency(), timeNs, CashMovement.Purpose.FEE));
-            }
-        }
+    private static Stream<CashMovement> movements(Trade trade, List<Charge> charges, boolean isRefund) {
+        return charges.stream()
+                .filter(charge -> charge.amount().signum() != 0)
+                .map(charge -> new CashMovement(
+                        trade.id().source(),
+                        0,
+                        trade.account(),
+                        isRefund ? charge.amount() : charge.amount().negate(),
+                        charge.currency(),
+                        trade.timeNs(),
+                        CashMovement.Purpose.FEE));
     }
 
     void doubt(ExecutionId id, Charge charge, Wording why) {

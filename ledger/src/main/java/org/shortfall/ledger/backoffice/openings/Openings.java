@@ -6,6 +6,7 @@ import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
@@ -70,7 +71,8 @@ public final class Openings {
             return Verdict.SAVED;
         }
         long latestActionNs = trades.latestActionNs(instrument);
-        state.undated.openedWith(account, instrument, latestActionNs);
+        state.undated.openedWith(
+                account, instrument, Fingerprints.of(account, book, instrument, millionths, 0), latestActionNs);
         Need need = need(account, instrument);
         if (need != null || (isStrict() && suspense.holdsFor(account))) {
             OpeningPosition opening = new OpeningPosition(

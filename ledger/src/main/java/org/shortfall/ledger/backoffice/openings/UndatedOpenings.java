@@ -43,11 +43,9 @@ public final class UndatedOpenings {
      * @param loadedNs when its latest opening cash or position came without a cut-off
      * @param statedNs when a cut-off was last sent for it
      * @param doubtedFromNs the time of the earliest input that may count twice. A dismissal leaves it
-     * @param hasUndatedPositions they came with no cut-off, and have not been given one since
      */
-    public record Known(
-            long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed, boolean hasUndatedPositions) {
-        private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0), false);
+    public record Known(long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed, OpeningRows rows) {
+        private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0), OpeningRows.DATED);
 
         public boolean isDoubted() {
             return doubtedFromNs != 0;
@@ -59,9 +57,7 @@ public final class UndatedOpenings {
                     .varint(doubtedFromNs)
                     .varint(untimed.earliestNs)
                     .varint(untimed.givenNs);
-            if (hasUndatedPositions) {
-                out.bool(true);
-            }
+            rows.write(out);
         }
     }
 
@@ -104,14 +100,16 @@ public final class UndatedOpenings {
     }
 
     /** @param latestActionNs the time of the instrument's latest split or dividend so far */
-    void openedWith(int account, int instrument, long latestActionNs) {
+    void openedWith(int account, int instrument, long fingerprint, long latestActionNs) {
         if (!isInForce()) {
             return;
         }
         long cutOffNs = state.cutOffs.of(account).tradesNs();
+        setRows(
+                account,
+                cutOffNs == 0 ? OpeningRows.DATED.undated() : of(account).rows.with(fingerprint));
         if (cutOffNs == 0) {
             loaded(account);
-            setUndatedPositions(account, true);
             holders.add(instrument, account);
         } else if (hasUndatedPositions(account)) {
             holders.add(instrument, account);
@@ -146,13 +144,13 @@ public final class UndatedOpenings {
     }
 
     private boolean hasUndatedPositions(int account) {
-        return of(account).hasUndatedPositions;
+        return of(account).rows.areUndated();
     }
 
-    private void setUndatedPositions(int account, boolean areUndated) {
+    private void setRows(int account, OpeningRows rows) {
         Known old = of(account);
-        if (hasOneCutOff() && old.hasUndatedPositions != areUndated) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, old.untimed, areUndated));
+        if (hasOneCutOff() && !old.rows.equals(rows)) {
+            times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, old.untimed, rows));
         }
     }
 
@@ -283,20 +281,18 @@ public final class UndatedOpenings {
             openedCurrencies.put(account, List.of());
         }
         if (!cutOff.ofAccounts()) {
-            setUndatedPositions(account, false);
+            setRows(account, OpeningRows.DATED);
         }
         if (isInForce()) {
             Known old = of(account);
             long statedNs = Math.max(state.progress.timeNs(), hasOneCutOff() ? old.loadedNs : 0);
-            times.put(
-                    account,
-                    new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
+            times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.rows));
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
                 doubt(account, cutOff.timeNs());
             } else if (cutOff.withCash()
                     && cutOff.timeNs() < old.doubtedFromNs
                     && !isOutdated(account, cutOff)
-                    && !old.hasUndatedPositions) {
+                    && !old.rows.areUndated()) {
                 endDoubt(account);
             }
         }
@@ -327,7 +323,7 @@ public final class UndatedOpenings {
                 && state.cutOffs.of(account).tradesNs() != 0
                 && !state.history.of(account).isReconciled()) {
             loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
-            setUndatedPositions(account, true);
+            setRows(account, of(account).rows.undated());
         }
     }
 
@@ -344,7 +340,7 @@ public final class UndatedOpenings {
         Untimed open = old.untimed.givenNs > cutOffNs ? old.untimed : new Untimed(Long.MAX_VALUE, 0);
         Untimed both =
                 new Untimed(Math.min(open.earliestNs, time.earliestNs()), Math.max(open.givenNs, time.givenNs()));
-        times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both, old.hasUndatedPositions));
+        times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both, old.rows));
     }
 
     private void mayBeFrom(int account, Untimed time) {
@@ -381,7 +377,7 @@ public final class UndatedOpenings {
     private void endDoubt(int account) {
         Known old = of(account);
         if (old.isDoubted()) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, 0, old.untimed, old.hasUndatedPositions));
+            times.put(account, new Known(old.loadedNs, old.statedNs, 0, old.untimed, old.rows));
             state.doubts.end(account, DOUBT.cause(), DOUBT.input());
         }
     }
@@ -393,7 +389,7 @@ public final class UndatedOpenings {
     private void loaded(int account, long nowNs) {
         Known old = of(account);
         if (nowNs > old.loadedNs) {
-            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed, old.hasUndatedPositions));
+            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed, old.rows));
             latestLoadNs = Math.max(latestLoadNs, nowNs);
         }
     }
@@ -416,7 +412,7 @@ public final class UndatedOpenings {
             state.doubts.raise(account, reason);
         }
         if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed, old.hasUndatedPositions));
+            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed, old.rows));
         }
     }
 
@@ -430,11 +426,7 @@ public final class UndatedOpenings {
 
     private Known restored(ByteReader in) {
         Known known = new Known(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                new Untimed(in.varint(), in.varint()),
-                in.remaining() > 0 && in.bool());
+                in.varint(), in.varint(), in.varint(), new Untimed(in.varint(), in.varint()), OpeningRows.read(in));
         latestLoadNs = Math.max(latestLoadNs, known.loadedNs);
         return known;
     }

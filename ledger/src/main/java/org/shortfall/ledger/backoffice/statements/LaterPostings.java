@@ -3,12 +3,9 @@ package org.shortfall.ledger.backoffice.statements;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -32,7 +29,6 @@ import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
-import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -59,10 +55,6 @@ public final class LaterPostings implements PostingSink {
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
     private final Map<Integer, List<Traded>> amendments = new HashMap<>();
     private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
-
-    // A bust or correction settles its trade's charges at its own time, and a statement may allow for that too.
-    private final Map<Integer, Set<Long>> amendedNs = new HashMap<>();
-    private final Map<Integer, Set<Long>> feesNs = new HashMap<>();
 
     private final BitSet redefined;
 
@@ -123,9 +115,6 @@ public final class LaterPostings implements PostingSink {
             case Traded trade -> add(trade);
             case Amended amended -> {
                 add(amended.trade());
-                amendedNs
-                        .computeIfAbsent(amended.account(), _ -> new HashSet<>())
-                        .add(amended.timeNs());
                 if (hasHadActionSince(amended.trade())) {
                     inexact.set(amended.account());
                 }
@@ -133,12 +122,7 @@ public final class LaterPostings implements PostingSink {
                         .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
                         .add(amended.trade());
             }
-            case Paid paid -> {
-                net.addCash(paid.account(), paid.currency(), paid.amount());
-                if (paid.purpose() == CashMovement.Purpose.FEE) {
-                    feesNs.computeIfAbsent(paid.account(), _ -> new HashSet<>()).add(paid.timeNs());
-                }
-            }
+            case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
             case PaidLate(Paid paid, long _) -> {
                 net.addCash(paid.account(), paid.currency(), paid.amount());
                 if (!paid.isAfter(cutOffNs)) {
@@ -193,11 +177,9 @@ public final class LaterPostings implements PostingSink {
         return names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs);
     }
 
-    /** Whether a merger, a change of terms or an amendment with charges or across an action may have left a difference in what {@link #undo} made of the account. */
+    /** Whether a merger, a change of terms or an amendment across an action may have left a difference in what {@link #undo} made of the account. */
     public boolean isInexact(int account) {
-        return inexact.get(account)
-                || !Collections.disjoint(
-                        amendedNs.getOrDefault(account, Set.of()), feesNs.getOrDefault(account, Set.of()));
+        return inexact.get(account);
     }
 
     /** The account's later busts and corrections, as a statement that knew of them would count them. */

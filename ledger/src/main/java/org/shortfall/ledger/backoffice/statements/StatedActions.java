@@ -109,9 +109,7 @@ public record StatedActions(Sections state, Effects effects) {
     }
 
     private static Lack lackOf(Shown shown, long exTimeNs, int currency, BigDecimal amount) {
-        List<CashBreak> since = shown.cashBreaks().stream()
-                .filter(found -> found.cutOffNs() >= exTimeNs && (found.currency() == currency || !found.isKnown()))
-                .toList();
+        List<CashBreak> since = shown.cashBreaksSince(exTimeNs, currency);
         if (since.stream().anyMatch(found -> found.isKnown() && LotHistory.isToTheCent(found.amount(), amount))) {
             return Lack.HAS_IT;
         }

@@ -104,7 +104,8 @@ public record StatedTrades(Sections state) {
             state.history.setAmended(account, 0);
             List.copyOf(state.doubts.onAccounts.allOf(account)).stream()
                     .map(AccountDoubts.Open::stored)
-                    .filter(doubt -> doubt.cause() == Reason.Cause.BUST_AFTER_STATEMENT)
+                    .filter(doubt -> doubt.cause() == Reason.Cause.BUST_AFTER_STATEMENT
+                            || doubt.cause() == Reason.Cause.CHARGE_AFTER_STATEMENT)
                     .forEach(doubt -> state.doubts.end(account, doubt.cause(), doubt.input()));
         }
     }

@@ -59,7 +59,7 @@ public final class StatementHistory {
      * @param openedNs up to when its opening has its cash
      * @param isReconciled a statement has been booked, which gave all of its holdings
      * @param brokenNs the cut-off of the latest statement that had what the shard lacked
-     * @param amendedNs when a trade from before a cut-off was last busted or corrected, until a statement is later
+     * @param amendedNs when a trade from before a cut-off was last busted, corrected or charged in doubt, until a statement is later
      * @param foreignNs when a foreign balance was last opened by cash with no time
      * @param checkedNs the cut-off before the latest one, up to which its holdings are known
      */
@@ -73,6 +73,13 @@ public final class StatementHistory {
             long checkedNs,
             @Nullable Included included) {
         public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null);
+
+        /** Those that may include cash of this time and currency. */
+        List<CashBreak> cashBreaksSince(long timeNs, int currency) {
+            return cashBreaks.stream()
+                    .filter(found -> found.cutOffNs >= timeNs && (found.currency == currency || !found.isKnown()))
+                    .toList();
+        }
 
         private void write(ByteWriter out) {
             out.varint(openedNs).bool(isReconciled).varint(brokenNs).varint(cashBreaks.size());
@@ -210,6 +217,24 @@ public final class StatementHistory {
                         old.isReconciled,
                         cutOffNs,
                         old.cashBreaks,
+                        old.amendedNs,
+                        old.foreignNs,
+                        old.checkedNs,
+                        old.included));
+    }
+
+    void forgetAmount(int account, CashBreak found) {
+        Shown old = of(account);
+        List<CashBreak> cash = old.cashBreaks.stream()
+                .map(each -> each.equals(found) ? CashBreak.unknown(found.cutOffNs) : each)
+                .toList();
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        cash,
                         old.amendedNs,
                         old.foreignNs,
                         old.checkedNs,

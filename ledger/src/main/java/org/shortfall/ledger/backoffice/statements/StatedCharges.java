@@ -1,0 +1,40 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.LotHistory;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Trade;
+
+/** Judges charges that are first stated after a statement whose cash covers their trade. It can have had them only as a break. */
+public record StatedCharges(Sections state) {
+    /** Whether the account is sure to lack this cash, which a trade's charges add. It is flagged if that can't be told. */
+    public boolean isLacked(Trade trade, String currency, BigDecimal cash) {
+        int account = state.names.accounts().id(trade.account());
+        int currencyId = state.instruments.currencyId(currency);
+        List<CashBreak> since = state.history.of(account).cashBreaksSince(trade.timeNs(), currencyId);
+        if (since.isEmpty() || cash.signum() == 0) {
+            // A comparison that has yet to be booked may have found it as a break.
+            state.cutOffs.pastChanged(account, state.progress.position());
+            return true;
+        }
+        CashBreak first = since.getFirst();
+        if (since.size() == 1 && first.isKnown() && LotHistory.isToTheCent(first.amount(), cash)) {
+            // Another trade's charges may be just as large, and the break can't stand for both.
+            state.history.forgetAmount(account, first);
+        } else {
+            state.history.setAmended(account, state.postings.presentNs());
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.CHARGE_AFTER_STATEMENT)
+                            .withInput(Phrase.of(Wording.CHARGES, trade.id()))
+                            .withDetail(Wording.CASH, cash.stripTrailingZeros().toPlainString(), currency));
+        }
+        return false;
+    }
+}
