@@ -51,7 +51,7 @@ A pause of 0.7 s at C and then the loss of A stopped the shard, where it now cos
 outage's first seconds, and step 5 covers a planned restart in them. The random tests keep 500 ms, so that their short runs meet pairs.
 
 A mark in the machine's memory, which a reboot clears, could let a restarted process vouch for its own disk. It was not built: it would add a
-second rule and remove nothing, as a reboot still needs the pair.
+second rule and remove nothing, as a reboot still needs the pair. It also [turned out to be unsafe](bugs/waits-with-two-sites-running.md).
 
 An operator who attests now also vouches that an unreachable partner has stopped. Being wrong about that loses nothing by itself,
 because the override ends the term and step 3 yields to a later one. It takes an old or empty disk afterwards as well.

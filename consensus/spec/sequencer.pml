@@ -13,6 +13,11 @@
  * That covers every way in which a site can seem to go dark and return. A node that is about to stop may make its
  * promise final, and may then run on for any time.
  *
+ * With FOUNDING the shard is a forked one. Nobody votes until its parent has recorded that it begins, and a boot that
+ * started before that may be verified at any later time.
+ *
+ * MARKS and PEER_VOUCHES_UNASKED are rules that the code does not have. journal/bugs/waits-with-two-sites-running.md says why.
+ *
  * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
  * exchanges is one step here. A new term reaches the disk at once, with all earlier writes. An empty or damaged disk is
  * just an old one that nobody knows about.
@@ -51,7 +56,17 @@ typedef Node {
     unsigned pledged : 3;  /* the later term of a pledge that stands, or 0 */
     unsigned pledgedTo : 2;
     bit spent = true;      /* it may not vote or win in its current term */
+#ifdef FOUNDING
+    bit verified;
+    bit isFounder = true;  /* this boot started before the shard began */
+#else
     bit verified = true;
+#endif
+#ifdef MARKS
+    byte markLog;          /* what an earlier boot, which was verified, left in its machine's memory */
+    unsigned markTerm : 3;
+    unsigned markKnownTo : 3; /* a bit for each peer that has met no later boot */
+#endif
     bit leading;
     unsigned boundTo : 2 = NOBODY;  /* the peer without which it forms no majority */
     unsigned heldFrom : 2 = NOBODY; /* the peer whose promise it holds */
@@ -85,6 +100,11 @@ Term terms[TERMS];
 byte badDisk = NOBODY;
 byte restarts;
 byte promises;
+#ifdef FOUNDING
+bit begun;
+#else
+#define begun true
+#endif
 hidden byte i, u, k, copies, prefix;
 
 #define TERM(t) terms[(t) - 1]
@@ -109,10 +129,15 @@ hidden byte i, u, k, copies, prefix;
 #else
 #define MAY_BE_TOLD(p) (!node[p].unheard)
 #endif
-#ifdef BOUND_VOTES_FOR_THIRD
-#define MAY_BACK(n, p) (MET(n, p) && MAY_GET_VOTES(p))
+#ifdef VOTES_BEFORE_FOUNDING
+#define MAY_VOTE true
 #else
-#define MAY_BACK(n, p) (MET(n, p) && MAY_GET_VOTES(p) && WORKS_WITH(n, p))
+#define MAY_VOTE begun
+#endif
+#ifdef BOUND_VOTES_FOR_THIRD
+#define MAY_BACK(n, p) (MAY_VOTE && MET(n, p) && MAY_GET_VOTES(p))
+#else
+#define MAY_BACK(n, p) (MAY_VOTE && MET(n, p) && MAY_GET_VOTES(p) && WORKS_WITH(n, p))
 #endif
 #ifdef BOUND_FOLLOWS_THIRD
 #define HEEDS(n, t) true
@@ -142,7 +167,7 @@ hidden byte i, u, k, copies, prefix;
 #ifdef RETIRED_WINS
 #define MAY_WIN(n) true
 #else
-#define MAY_WIN(n) (!node[n].retired)
+#define MAY_WIN(n) (begun && !node[n].retired)
 #endif
 #define FOLLOWS(n, t) (node[n].term == (t) && !FROZEN(n) && HEEDS(n, t) && !node[n].unheard && TERM(t).at[n].barrier > 0)
 #define SUPPORTS(v, n, t) (TERM(t).at[v].voteFor == (n) && TERM(t).at[v].voteLog <= node[n].log)
@@ -282,12 +307,49 @@ inline settle() {
     skip
 }
 
+#ifdef MARKS
+#ifdef FORMER_MACHINE /* the node has moved, and no later boot replaces the mark */
+#define KEEPS_MARK(n) node[n].markKnownTo
+#else
+#define KEEPS_MARK(n) false
+#endif
+inline leaveMark(n) {
+    if
+    :: KEEPS_MARK(n)
+    :: else ->
+        node[n].markKnownTo = (node[n].verified -> 7 - (1 << n) - node[n].unmet : 0);
+        node[n].markLog = (node[n].verified -> node[n].disk : 0);
+        node[n].markTerm = (node[n].verified -> node[n].term : 0)
+    fi;
+    for (i : 0 .. 2) {
+        node[i].markKnownTo = node[i].markKnownTo & ~(1 << n)
+    }
+    skip
+}
+
+/* A disk that matches the mark is verified, if the peer knows of no boot in between. */
+inline useMark(n, p) {
+    if
+    :: (node[n].markKnownTo & (1 << p)) && node[n].unheard && node[n].disk == node[n].markLog && node[n].term == node[n].markTerm ->
+        node[n].unheard = 0; node[n].spent = true; node[n].markKnownTo = 0; verify(n)
+    :: else
+    fi;
+    node[n].markKnownTo = node[n].markKnownTo & ~(1 << p)
+}
+#endif
+
 /* What its earlier boot sent is still on its way. What was sent to that boot is lost. */
 inline restart(n) {
     restarts = (RESTARTS > 0 -> restarts + 1 : 0);
     node[n].log = node[n].disk;
 #ifndef PLEDGE_NOT_STORED
     node[n].term = (node[n].pledged > 0 -> node[n].pledged : node[n].term);
+#endif
+#ifdef MARKS
+    leaveMark(n);
+#endif
+#if defined(FOUNDING) && !defined(FOUNDED_AGAIN)
+    node[n].isFounder = !begun;
 #endif
     endPledge(n);
     node[n].spent = true;
@@ -503,6 +565,9 @@ active [3] proctype Machine() {
 #ifndef PLEDGE_OUTLIVES_CANDIDATE
             honourPledge(ME, NEXT); honourPledge(NEXT, ME);
 #endif
+#ifdef MARKS
+            useMark(ME, NEXT); useMark(NEXT, ME);
+#endif
 #if PROMISES > 0
             renewPair(ME, NEXT); renewPair(NEXT, ME); vouch(ME, NEXT); vouch(NEXT, ME);
 #endif
@@ -518,6 +583,14 @@ active [3] proctype Machine() {
 #endif
     :: d_step { MAY_HOLD(ME, NEXT) -> hold(ME, NEXT); withdrawOffer(NEXT); settle() }
     :: d_step { MAY_HOLD(ME, OTHER) -> hold(ME, OTHER); withdrawOffer(OTHER); settle() }
+#endif
+#ifdef FOUNDING
+    :: d_step { !begun -> begun = true }
+    :: d_step { node[ME].isFounder && !node[ME].verified -> node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
+#endif
+#ifdef PEER_VOUCHES_UNASKED
+    :: d_step { !node[ME].verified && MET(ME, NEXT) && node[NEXT].verified && node[NEXT].leading && node[ME].disk == node[NEXT].log ->
+            node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
 #endif
 #ifdef OPERATOR
     /* A truthful operator attests to a disk, or to the end of a partner's process. */

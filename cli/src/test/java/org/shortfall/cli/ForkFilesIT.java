@@ -162,6 +162,48 @@ class ForkFilesIT {
     }
 
     @Test
+    void itForksAgainAShardOfTheFirstReshardThatIsLostToo() throws Exception {
+        cluster.output("backup", "c1", scratch.resolve("backup"));
+        reshardWhileStopped();
+        List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
+        both.forEach(this::start);
+        awaitReady(both);
+        cluster.output("reshard", "--shards", 3);
+        List<String> third = List.of("a3", "b3", "c3");
+        both.forEach(this::stop);
+        both.forEach(this::start);
+        third.forEach(this::start);
+        awaitReady(third);
+
+        for (String node : both) {
+            lose(node);
+        }
+        Files.move(scratch.resolve("backup"), cluster.data("c1"));
+        both.forEach(this::start);
+        attest("c1", "a1");
+        for (String node : CHILD) {
+            Shell.await("the parent's state", () -> status(node).position() > 0);
+        }
+        attest("a2", "c2");
+        awaitReady(both);
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS).allMatch(row -> row.contains(",100.00,"));
+    }
+
+    @Test
+    void aNewShardBeginsWhileASiteIsDark() throws Exception {
+        reshardWhileStopped();
+        PARENT.forEach(this::start);
+        awaitReady(PARENT);
+        stop("c1");
+        List.of("a2", "b2").forEach(this::start);
+        awaitReady(List.of("a2", "b2"));
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+
+        List.of("c1", "c2").forEach(this::start);
+        awaitReady(CHILD);
+    }
+
+    @Test
     void aChildTakesOnlyAStateThatTwoOfItsParentsNodesHave() throws Exception {
         reshardWhileStopped();
         PARENT.forEach(this::start);

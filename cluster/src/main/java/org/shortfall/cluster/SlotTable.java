@@ -5,8 +5,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.shortfall.model.Slots;
 
 /**
@@ -14,8 +16,9 @@ import org.shortfall.model.Slots;
  *
  * @param shards the shard of each slot
  * @param parents for each shard that is new in this version, the one that it is forked from
+ * @param earlierParents the same for the versions just before, oldest first. Release 0.4.0 kept none
  */
-public record SlotTable(int version, List<Integer> shards, List<Integer> parents) {
+public record SlotTable(int version, List<Integer> shards, List<Integer> parents, List<List<Integer>> earlierParents) {
     public SlotTable {
         Checks.require(version >= 1, "the slot table needs a version of 1 or more");
         Checks.require(
@@ -23,11 +26,20 @@ public record SlotTable(int version, List<Integer> shards, List<Integer> parents
                 "the slot table must give a shard for each of " + Slots.COUNT + " slots");
         shards = List.copyOf(shards);
         parents = parents == null ? List.of() : List.copyOf(parents);
-        Checks.require((version == 1) == parents.isEmpty(), "only 'shortfall reshard' may change the slot table");
+        earlierParents = earlierParents == null
+                ? List.of()
+                : earlierParents.stream().map(List::copyOf).toList();
+        Checks.require(
+                (version == 1) == parents.isEmpty() && earlierParents.size() <= Math.max(0, version - 2),
+                "only 'shortfall reshard' may change the slot table");
     }
 
     public SlotTable(int version, List<Integer> shards) {
         this(version, shards, List.of());
+    }
+
+    public SlotTable(int version, List<Integer> shards, List<Integer> parents) {
+        this(version, shards, parents, List.of());
     }
 
     /** The first table of a cluster: an equal run of slots for each shard. */
@@ -72,7 +84,37 @@ public record SlotTable(int version, List<Integer> shards, List<Integer> parents
                 owners.set(slots[i], family.get(i * family.size() / slots.length));
             }
         });
-        return new SlotTable(version + 1, owners, newParents);
+        return new SlotTable(
+                version + 1,
+                owners,
+                newParents,
+                version == 1
+                        ? List.of()
+                        : Stream.concat(earlierParents.stream(), Stream.of(parents))
+                                .toList());
+    }
+
+    /** This table, after those of the earlier reshards that it has a record of. */
+    public List<SlotTable> lineage() {
+        if (earlierParents.isEmpty()) {
+            return List.of(this);
+        }
+        int firstNew = firstNewShard();
+        SlotTable last = new SlotTable(
+                version - 1,
+                shards.stream()
+                        .map(shard -> shard < firstNew ? shard : parents.get(shard - firstNew))
+                        .toList(),
+                earlierParents.getLast(),
+                earlierParents.subList(0, earlierParents.size() - 1));
+        return Stream.concat(last.lineage().stream(), Stream.of(this)).toList();
+    }
+
+    /** The table in which the shard was new, if there is a record of one. */
+    public Optional<SlotTable> thatForked(int shard) {
+        return lineage().stream()
+                .filter(table -> table.isNew(shard) && shard <= table.shardCount())
+                .findAny();
     }
 
     /** The shards that this version forks from the given one. */

@@ -47,6 +47,20 @@ class SlotTableTest {
         }
     }
 
+    @Test
+    void aTableKnowsThoseOfTheEarlierReshards() {
+        SlotTable three = SlotTable.even(2).grownTo(3);
+        SlotTable eight = three.grownTo(8);
+        SlotTable nine = eight.grownTo(9);
+
+        assertThat(nine.lineage()).containsExactly(three, eight, nine);
+        assertThat(nine.thatForked(2)).isEmpty();
+        assertThat(nine.thatForked(3)).contains(three);
+        assertThat(nine.thatForked(8)).contains(eight);
+        assertThat(new SlotTable(3, eight.shards(), eight.parents()).grownTo(9).lineage())
+                .hasSize(2);
+    }
+
     private static Collection<Integer> sizes(SlotTable table) {
         Map<Integer, Integer> sizes = new TreeMap<>();
         table.shards().forEach(shard -> sizes.merge(shard, 1, Integer::sum));

@@ -182,6 +182,14 @@ final class Election {
         ballot = null;
     }
 
+    /** An entry of any leader's shows that the beginning is on record. */
+    boolean awaitsFounding() {
+        return standing.awaitsFounding()
+                && voter.log().end().term() == 0
+                && preVotes.values().stream()
+                        .allMatch(heard -> heard.preVote().logEnd().term() == 0);
+    }
+
     private boolean peersCanDoWithoutDisk() {
         return partnership.partner() != Sequencer.NOBODY
                 || voter.links().stream().allMatch(link -> link.everHeard() && link.peerTrust() != Trust.DAMAGED);
@@ -301,7 +309,8 @@ final class Election {
                 && standing.floorKnown()
                 && !voter.disk().stalled()
                 && !standing.abstains()
-                && !standing.isUntraced();
+                && !standing.isUntraced()
+                && !awaitsFounding();
         return new PreVote(
                 standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
     }

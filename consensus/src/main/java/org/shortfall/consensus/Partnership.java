@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Its holder is free, and stays in every majority, so it may vouch for the third member too.
  */
 final class Partnership {
+    /** A message can come this long after its sender has gone dark. */
+    private static final long IN_FLIGHT_NS = 100 * AwakeClock.MS;
+
     private final List<Link> links;
     private final Standing standing;
     private final EntryLog log;
@@ -152,6 +155,15 @@ final class Partnership {
         holdsNoMore = true;
         hold(NOBODY);
         announce();
+    }
+
+    /** Whether its final promise is held, or no peer can take one, or both have been heard since it retired. */
+    boolean mayStop(long retiredForNs) {
+        boolean isHeld = partner != NOBODY && heard[partner].vouches();
+        boolean hasTaker = standing.verified()
+                && links.stream()
+                        .anyMatch(link -> link.audible() && heard[link.peer()].seenSerial() != PairState.HOLDS_NO_MORE);
+        return isHeld || !hasTaker || links.stream().allMatch(link -> link.silentNs() + IN_FLIGHT_NS < retiredForNs);
     }
 
     /** The partner, or the peer whose promise this voter holds, if it can't be heard. Else {@link Sequencer#NOBODY}. */

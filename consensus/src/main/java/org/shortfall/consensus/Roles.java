@@ -69,6 +69,10 @@ final class Roles {
         voter.links().forEach(Link::announce);
     }
 
+    boolean awaitsFounding() {
+        return election.awaitsFounding();
+    }
+
     int claimant() {
         return election.claimant();
     }

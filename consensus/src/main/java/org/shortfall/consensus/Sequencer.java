@@ -3,6 +3,7 @@ package org.shortfall.consensus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Chunk;
@@ -36,6 +37,7 @@ public final class Sequencer {
     private final Roles roles;
     private int reportedLeader = NOBODY;
     private long reportedTerm;
+    private long retiredAt;
 
     /** Starts a voter, and makes its first write. The random numbers must differ at each start. */
     public Sequencer(
@@ -180,6 +182,33 @@ public final class Sequencer {
         voter.standing().setAwaitsFirstState(awaits);
     }
 
+    /** A new shard's voter neither votes nor stands until it is on record elsewhere that the shard begins. */
+    void setAwaitsFounding(boolean awaits) {
+        voter.standing().setAwaitsFounding(awaits);
+    }
+
+    /** That was not on record at some moment of this boot. So no earlier one has voted or taken an entry. */
+    void onFounder() {
+        if (voter.standing().trust() == Trust.UNVERIFIED) {
+            voter.standing().fixFloor();
+            voter.becomeVerified("this boot is older than its shard");
+            advance();
+        }
+    }
+
+    /** Whether the log has an entry of any leader's. */
+    boolean hasBegun() {
+        return voter.log().end().term() > 0;
+    }
+
+    /** Whether this voter and those that it hears could elect by the restart rule. */
+    boolean hearsAnElectorate() {
+        return Candidate.mayElect(Stream.concat(
+                        Stream.of(voter.standing().trust()),
+                        voter.links().stream().filter(Link::audible).map(Link::peerTrust))
+                .toList());
+    }
+
     public int leader() {
         return roles.leader();
     }
@@ -252,9 +281,18 @@ public final class Sequencer {
 
     /** Before a graceful stop: hands leadership over. Keep driving until another node leads, or time runs out. */
     public void retire() {
+        retiredAt = voter.clock().now();
         voter.standing().retire();
         voter.partnership().retire();
         advance();
+    }
+
+    /**
+     * After {@link #retire}: whether its next boot will find what it needs. A site may have gone dark so lately that this voter has
+     * not yet missed it, and made no promise.
+     */
+    public boolean mayStop() {
+        return voter.partnership().mayStop(voter.clock().since(retiredAt));
     }
 
     /** Names the latest recovery that the committed entries have been through, by its time in seconds. It is 0 if there was none. */

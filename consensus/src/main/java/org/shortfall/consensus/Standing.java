@@ -32,6 +32,7 @@ final class Standing {
     private boolean readyToLead = true;
     private boolean replaying;
     private boolean awaitsFirstState;
+    private boolean awaitsFounding;
     private boolean stuck;
     private boolean paused;
     private boolean logFull;
@@ -200,6 +201,14 @@ final class Standing {
 
     boolean awaitsFirstState() {
         return awaitsFirstState;
+    }
+
+    void setAwaitsFounding(boolean awaits) {
+        awaitsFounding = awaits;
+    }
+
+    boolean awaitsFounding() {
+        return awaitsFounding;
     }
 
     boolean readyToLead() {

@@ -132,6 +132,9 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (damaged >= 2) {
             return "an operator: two or more disks are empty or damaged, so saved entries may be lost";
         }
+        if (roles.awaitsFounding()) {
+            return "its parent shard to record that this one begins, which takes two of this one's nodes";
+        }
         if (links.stream().allMatch(Link::audible)
                 || links.stream().anyMatch(this::isVouchedPair)
                 || (voter.standing().verified() && hearsVerifiedPeer())) {

@@ -8,6 +8,7 @@ import static org.shortfall.consensus.SimCluster.C;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An outage's first seconds, with the settings that a node has. Each test starts as C is cut off. */
@@ -75,6 +76,29 @@ class BeforeThePairTest {
         cluster.network.heal();
         cluster.restart(C);
         assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    /** It may be the leader that has gone dark, and a promise needs another. */
+    @ParameterizedTest
+    @CsvSource({"0,1", "1,0", "2,0", "2,1"})
+    void aNodeThatIsStoppedJustAsASiteGoesDarkCanStartAgain(int dark, int stopped) {
+        cluster.network.heal();
+        cluster.runMs(1000);
+        cluster.crash(dark);
+        cluster.node(stopped).run(cluster.sequencer(stopped)::retire);
+        cluster.await("leave to stop", 1000, cluster.sequencer(stopped)::mayStop);
+        cluster.restart(stopped);
+        cluster.runMs(500);
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @Test
+    void withAllSitesUpANodeMaySoonStop() {
+        cluster.network.heal();
+        cluster.runMs(3000);
+        cluster.node(B).run(cluster.sequencer(B)::retire);
+        cluster.await("leave to stop", 200, cluster.sequencer(B)::mayStop);
+        assertThat(cluster.status(B).partner()).isEqualTo(NOBODY);
     }
 
     private void stopAfterASecond(int id) {

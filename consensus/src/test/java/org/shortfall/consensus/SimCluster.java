@@ -24,6 +24,9 @@ final class SimCluster {
     final SimNetwork network;
     final SimDisk[] disks = {new SimDisk(), new SimDisk(), new SimDisk()};
     IntFunction<Settings> settings = id -> Settings.of(id, PRIORITIES);
+    /** Null unless the shard is a forked one. */
+    SimParent parent;
+
     long fsyncNs = MS;
     long entriesPerSnapshot = Long.MAX_VALUE;
     int snapshotBytes = 20_000;

@@ -64,6 +64,14 @@ final class SimNode implements Host {
         }
         sequencer = new Sequencer(cluster.settings.apply(id), disk.found, disk.read(), random.split(), this, clockNs());
         later(0, () -> {});
+        if (cluster.parent != null) {
+            review(new Founding(sequencer, task -> later(0, task), clockNs()));
+        }
+    }
+
+    private void review(Founding founding) {
+        founding.review(clockNs(), cluster.parent::ask);
+        later(10 * MS, () -> review(founding));
     }
 
     /** Cuts the power. Some of the unsynced writes may have reached the disk. */

@@ -15,12 +15,22 @@ class SimulationTest {
     }
 
     @Test
+    void alsoInAForkedShardThatTwoNodesMayBegin() {
+        Seeds.run(500, seed -> run(seed, true));
+    }
+
+    @Test
     void aSeedAlwaysGivesTheSameRun() {
         assertThat(run(7).network.sentBytes).isDeepEqualTo(run(7).network.sentBytes);
     }
 
     private static SimCluster run(long seed) {
+        return run(seed, false);
+    }
+
+    private static SimCluster run(long seed, boolean isForked) {
         SimCluster cluster = new SimCluster(seed).withSmallBounds();
+        cluster.parent = isForked ? new SimParent(cluster) : null;
         cluster.entriesPerSnapshot = 10L + cluster.random.nextInt(200);
         Chaos chaos = new Chaos(cluster);
         cluster.start(0, 1, 2);

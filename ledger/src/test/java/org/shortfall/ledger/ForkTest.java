@@ -18,11 +18,13 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Slots;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Restoration;
 
 /** A parent and its child together are the shard that they came from. */
 class ForkTest {
@@ -102,6 +104,29 @@ class ForkTest {
         Body late = Inputs.fills(List.of(Inputs.fill(3, "A", "ACME", 1, 2)));
         assertThat(parent.apply(late).outcomes()).containsExactly(Outcome.REFUSED);
         assertThat(child.apply(late).outcomes()).containsExactly(Outcome.SAVED);
+    }
+
+    @Test
+    void aParentKnowsThatItsChildIsYetToBeginUntilThatOrARecoveryIsJournaled() {
+        for (Body end : List.of(new Fork(2, 2, List.of(), FORK.owners()), new Restoration(7))) {
+            Rig parent = new Rig(1, 1);
+            assertThat(fork(parent).ledger.ownership().isYetToBegin(2)).isFalse();
+            Rig restored = Rig.restored(parent.snapshot().chunks, 1, 1);
+            assertThat(restored.ledger.ownership().isYetToBegin(2)).isTrue();
+            restored.apply(end);
+            restored.apply(FORK);
+            assertThat(restored.ledger.ownership().isYetToBegin(2)).isFalse();
+        }
+    }
+
+    @Test
+    void aForkThatARecoveryMayRepeatOrAnEarlierVersionMadeSaysNothingOfItsChild() {
+        Rig recovered = new Rig(1, 1);
+        recovered.apply(new Restoration(7));
+        for (Rig parent : List.of(recovered, new Rig(1, 1, Version.V4))) {
+            fork(parent);
+            assertThat(parent.ledger.ownership().isYetToBegin(2)).isFalse();
+        }
     }
 
     private static Rig fork(Rig parent) {

@@ -46,6 +46,7 @@ public enum RuleChange {
 
     // Replication.
     STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),
+    CHILDREN_ARE_FOUNDED_ONCE(V5, "A shard journals that a child begins, and knows which have not."),
     FORKS_PASS_LOST_TABLES(V5, "A shard can take any later slot table, and no longer only the next."),
 
     // Openings.

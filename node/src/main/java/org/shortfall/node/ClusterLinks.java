@@ -10,10 +10,10 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.cluster.SlotTable;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
 import org.shortfall.replica.Replica;
+import org.shortfall.replica.files.Forks;
 import org.shortfall.transport.ClientPort;
 import org.shortfall.transport.NetworkLoop;
 
@@ -31,8 +31,7 @@ final class ClusterLinks implements AutoCloseable {
             List<NetworkLoop> clientLoops,
             Runnable fetchFromParent) {
         try {
-            boolean isChild = cluster.config().slots().isNew(node.shard());
-            replica.forks().adopt(forkOf(cluster.config(), node), isChild);
+            adoptTables(cluster.config(), node, replica);
             if (cluster.config().shardCount() > 1) {
                 ShardSender sender = opened.keep(
                         new ShardSender(ClientOptions.ofNode(cluster, node).withTimeout(OTHER_SHARD_PATIENCE)));
@@ -42,9 +41,11 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
                 opened.keep(new ChildWatch(
                         sender.client(), node, replica.forks(), () -> DataFolders.forkCopy(cluster, node)));
-                if (isChild) {
-                    opened.keep(new ParentWatch(sender.client(), node, replica.forks(), fetchFromParent));
-                }
+                cluster.config()
+                        .slots()
+                        .thatForked(node.shard())
+                        .ifPresent(birth -> opened.keep(
+                                new ParentWatch(sender.client(), node, birth, replica.forks(), fetchFromParent)));
                 replica.forks()
                         .reachOtherShardsBy((shard, query) -> sender.client()
                                 .query(shard, query, Consistency.CONFIRMED)
@@ -64,9 +65,17 @@ final class ClusterLinks implements AutoCloseable {
         }
     }
 
-    private static Fork forkOf(ClusterConfig cluster, NodeConfig node) {
-        SlotTable slots = cluster.slots();
-        return new Fork(slots.version(), node.shard(), slots.childrenOf(node.shard()), slots.shards());
+    static void adoptTables(ClusterConfig cluster, NodeConfig node, Replica replica) {
+        int shard = node.shard();
+        replica.forks()
+                .adopt(
+                        cluster.slots().lineage().stream()
+                                .map(slots -> new Fork(slots.version(), shard, slots.childrenOf(shard), slots.shards()))
+                                .toList(),
+                        cluster.slots()
+                                .thatForked(shard)
+                                .map(birth -> new Forks.Birth(birth.version(), birth.parentOf(shard)))
+                                .orElse(null));
     }
 
     @Override

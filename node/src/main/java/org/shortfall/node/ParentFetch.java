@@ -14,6 +14,7 @@ import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.SlotTable;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DamagedFileException;
@@ -83,7 +84,7 @@ final class ParentFetch {
     static void tryInto(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         try (ShortfallClient client = open(cluster, node)) {
             ParentFetch fetch =
-                    new ParentFetch(client, folder, cluster.config().slots().version());
+                    new ParentFetch(client, folder, birthOf(cluster, node).version());
             if (!fetch.fromAnyOfTwoThatAgree(sources(cluster, node))) {
                 folder.abandon();
             }
@@ -91,9 +92,13 @@ final class ParentFetch {
     }
 
     private static List<NodeConfig> sources(ClusterFolder cluster, NodeConfig node) {
-        return cluster.config().members(cluster.config().slots().parentOf(node.shard())).stream()
+        return cluster.config().members(birthOf(cluster, node).parentOf(node.shard())).stream()
                 .sorted(Comparator.comparing(source -> !source.site().equals(node.site())))
                 .toList();
+    }
+
+    private static SlotTable birthOf(ClusterFolder cluster, NodeConfig node) {
+        return cluster.config().slots().thatForked(node.shard()).orElseThrow();
     }
 
     private static ShortfallClient open(ClusterFolder cluster, NodeConfig node) {

@@ -17,13 +17,17 @@ final class ParentWatch implements AutoCloseable {
 
     private final Thread thread;
 
-    /** @param fetch starts the replica again, with what the parent has */
-    ParentWatch(ShortfallClient client, NodeConfig node, Forks forks, Runnable fetch) {
+    /**
+     * @param birth the table that forked the node's shard
+     * @param fetch starts the replica again, with what the parent has
+     */
+    ParentWatch(ShortfallClient client, NodeConfig node, SlotTable birth, Forks forks, Runnable fetch) {
         thread = Thread.ofVirtual().name(node.name() + "-parent").start(() -> {
             try {
                 do {
                     Thread.sleep(INTERVAL);
-                } while (forks.awaitsFirstState() && !(hasNotBegun(client, node) && isOnOffer(client, node)));
+                } while (forks.awaitsFirstState()
+                        && !(hasNotBegun(client, node, birth.version()) && isOnOffer(client, node, birth)));
                 if (forks.awaitsFirstState() && !Thread.interrupted()) {
                     fetch.run();
                 }
@@ -34,8 +38,7 @@ final class ParentWatch implements AutoCloseable {
     }
 
     /** A child's journal begins after the entry that has the number of its table's version. */
-    private static boolean hasNotBegun(ShortfallClient client, NodeConfig node) {
-        int version = client.cluster().slots().version();
+    private static boolean hasNotBegun(ShortfallClient client, NodeConfig node, int version) {
         return client.cluster().members(node.shard()).stream()
                 .map(member -> client.queryNode(member.name(), new Query.Status())
                         .handle((status, failure) ->
@@ -43,8 +46,7 @@ final class ParentWatch implements AutoCloseable {
                 .allMatch(CompletableFuture::join);
     }
 
-    private static boolean isOnOffer(ShortfallClient client, NodeConfig node) {
-        SlotTable slots = client.cluster().slots();
+    private static boolean isOnOffer(ShortfallClient client, NodeConfig node, SlotTable slots) {
         return client.cluster().members(slots.parentOf(node.shard())).stream()
                 .map(source -> client.queryNode(source.name(), new Query.ForkFiles(slots.version()))
                         .handle((files, failure) ->

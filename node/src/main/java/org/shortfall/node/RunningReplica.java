@@ -72,6 +72,8 @@ final class RunningReplica implements AutoCloseable {
             opened.keep(replica::close);
             opened.keep(threads);
             opened.keep(new RoomWatch(node.name(), replica.room(), threads));
+            // A new shard's node must know that it is one before it can be asked for a vote.
+            ClusterLinks.adoptTables(cluster.config(), node, replica);
             PeerMesh mesh = opened.keep(PeerMesh.start(cluster, node, loop, links));
             stages.sequencer().execute(() -> links.connect(mesh, replica));
             var _ = loop.every(StageThreads.STUCK_AFTER_NS, threads::logIfStuck);
@@ -126,11 +128,16 @@ final class RunningReplica implements AutoCloseable {
     void retire() throws InterruptedException {
         loop.execute(() -> threads.run(replica::retire));
         Instant deadline = Instant.now().plus(HAND_OVER_PATIENCE);
-        while (CompletableFuture.supplyAsync(replica::isLeader, loop).join()
+        awaitUntil(deadline, () -> !replica.isLeader());
+        Thread.sleep(DRAIN);
+        awaitUntil(deadline, replica::mayStop);
+    }
+
+    private void awaitUntil(Instant deadline, Supplier<Boolean> condition) throws InterruptedException {
+        while (!CompletableFuture.supplyAsync(condition, loop).join()
                 && Instant.now().isBefore(deadline)) {
             Thread.sleep(5);
         }
-        Thread.sleep(DRAIN);
     }
 
     /** Takes a configuration with a later slot table. The replica runs on, and its clients must connect again. */

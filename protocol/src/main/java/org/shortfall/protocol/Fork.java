@@ -9,7 +9,7 @@ import org.shortfall.model.Slots;
  * The cluster's next slot table takes effect in one shard. That shard's children start from its state just after this.
  *
  * @param version the table's. A shard passes over any that is not after its own
- * @param parent the shard that journals it
+ * @param parent the shard that journals it. A child's own, in its parent's journal, says that the child begins
  * @param children the new shards that take some of the parent's slots
  * @param owners the shard of each slot
  */

@@ -248,7 +248,7 @@ public final class Replica {
         backPressure = new BackPressure(sequencer, progress, environment, report, clock.monotonicNs());
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
-        forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
+        forks = new Forks(sequencer, progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
         Queries queries = new Queries(
                 gates,
                 answers,
@@ -342,7 +342,7 @@ public final class Replica {
         submissions.expire(nowNs);
         gates.expire(nowNs);
         warmUp.review(nowNs);
-        forks.review(nowNs, sequencer.lastIndex(), taker.isWritingFork());
+        forks.review(nowNs, taker.isWritingFork());
         sequencer.setAwaitsFirstState(forks.awaitsFirstState());
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
@@ -395,6 +395,11 @@ public final class Replica {
     public void retire() {
         progress.retire();
         sequencer.retire();
+    }
+
+    /** After {@link #retire}: whether it has left a peer its promise if the other is dark. */
+    public boolean mayStop() {
+        return sequencer.mayStop();
     }
 
     /** How far the ledger has come, or 0 while a snapshot loads. Safe on any thread. */

@@ -87,6 +87,13 @@ final class Faults {
         return this;
     }
 
+    /** Adds reads that hang in the fill index or in the snapshots, while the journal's disk works. */
+    Faults withHungFiles() {
+        kinds.add(machine -> machine.indexHungUntilNs = timeline.nowNs() + timeline.between(MS, 4 * SECOND));
+        kinds.add(machine -> machine.snapshotsHungUntilNs = timeline.nowNs() + timeline.between(MS, 4 * SECOND));
+        return this;
+    }
+
     void strikeFor(long durationNs) {
         long endNs = timeline.nowNs() + durationNs;
         while (timeline.nowNs() < endNs) {

@@ -34,6 +34,11 @@ class RandomFaultsTest {
                 seed -> run(seed, faults -> faults.withOutages().withStuckNodes()));
     }
 
+    @Test
+    void alsoWhileTheIndexAndTheSnapshotsHang() {
+        requireNoFailure(Math.ceilDiv(SEEDS, 8), seed -> run(seed, Faults::withHungFiles));
+    }
+
     /** The other runs have small windows, and pair early. */
     @Test
     void alsoWithTheShippedSettings() {

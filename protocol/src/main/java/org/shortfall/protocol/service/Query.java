@@ -191,6 +191,13 @@ public sealed interface Query<R> {
     /** For another shard: a page of {@link TakenNumbers}, encoded. */
     record NumbersFrom(TakenNumbers.Cursor start, int recoveries) implements Command<byte[]> {}
 
+    /**
+     * Whether a shard that this version of the slot table forks from this one is known not to have begun.
+     *
+     * @param begins first journals that it does
+     */
+    record Founding(int version, int child, boolean begins) implements Command<Boolean> {}
+
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
     record ForkFiles(int version) implements Command<ForkFileList> {}
 

@@ -1,14 +1,19 @@
 package org.shortfall.replica.files;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Parent;
+import org.shortfall.consensus.Founding;
+import org.shortfall.consensus.Sequencer;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
@@ -16,6 +21,7 @@ import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.ForkFileList;
+import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.ReplicaState;
@@ -30,24 +36,50 @@ public final class Forks {
     private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int PIECE_BYTES = 4 << 20;
 
+    /** The table that forked this shard, and the shard that it was forked from. */
+    public record Birth(int version, int parent) {}
+
+    /** How far another shard has come. */
+    private enum Stage {
+        SILENT,
+        NOT_BEGUN,
+        BEGUN;
+
+        static Stage of(NodeStatus status) {
+            boolean hasAccounts = status.gauges().getOrDefault("accounts", 0L) > 0;
+            return status.serving() || (hasAccounts && status.leader() != null) ? BEGUN : NOT_BEGUN;
+        }
+    }
+
+    private final Sequencer sequencer;
+    private final Founding founding;
     private final ReplicaState progress;
     private final Submissions submissions;
     private final ForkFiles files;
     private final Stages stages;
     private volatile @Nullable Fork wanted;
+    private volatile List<Fork> tables = List.of();
     private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
             CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
     private volatile BiFunction<Integer, Query.PostingsAfter, byte[]> parentsHistory = (shard, _) -> {
         throw new StorageException("there is no way to shard " + shard);
     };
-    private volatile boolean isChild;
+    private volatile @Nullable Birth birth;
     private volatile boolean isEmpty = true;
     private volatile int passedVersion;
-    private volatile boolean mayPassTables;
     private boolean submitted;
     private long lastTryNs;
+    private long lastReviewNs;
 
-    public Forks(ReplicaState progress, Submissions submissions, ForkFiles files, Stages stages, long nowNs) {
+    public Forks(
+            Sequencer sequencer,
+            ReplicaState progress,
+            Submissions submissions,
+            ForkFiles files,
+            Stages stages,
+            long nowNs) {
+        this.sequencer = sequencer;
+        founding = new Founding(sequencer, stages.sequencer(), nowNs);
         this.progress = progress;
         this.submissions = submissions;
         this.files = files;
@@ -58,10 +90,13 @@ public final class Forks {
     /**
      * The node has this table, and the replica answers only while its shard has the same. Safe on any thread.
      *
-     * @param isNew whether the table forks this shard from another
+     * @param lineage ends with that table, after the earlier ones that are known
+     * @param forkedBy null if none of them forks this shard from another
      */
-    public void adopt(Fork table, boolean isNew) {
-        isChild = isNew;
+    public void adopt(List<Fork> lineage, @Nullable Birth forkedBy) {
+        Fork table = lineage.getLast();
+        tables = lineage;
+        birth = forkedBy;
         progress.setMayLackForkFiles(!table.children().isEmpty());
         progress.setSlotsVersion(table.version());
         wanted = table;
@@ -79,7 +114,7 @@ public final class Forks {
 
     /** Whether this is a forked shard's replica with nothing in its log. It must not begin the shard. Safe on any thread. */
     public boolean awaitsFirstState() {
-        return isChild && isEmpty;
+        return birth != null && isEmpty;
     }
 
     /** Whether this replica has written that version's files by now, if it ever will. Safe on any thread. */
@@ -110,10 +145,15 @@ public final class Forks {
     }
 
     /** Any node may journal the fork. Its first copy begins it, and whichever body follows finishes it. */
-    public void review(long nowNs, long lastIndex, boolean isWritingFiles) {
+    public void review(long nowNs, boolean isWritingFiles) {
         Fork fork = wanted;
         Ledger ledger = progress.latest();
-        isEmpty = lastIndex == 0;
+        lastReviewNs = nowNs;
+        isEmpty = sequencer.lastIndex() == 0;
+        Birth born = birth;
+        if (fork != null && born != null && born.version == fork.version()) {
+            founding.review(nowNs, begins -> ask(born.parent, new Query.Founding(born.version, fork.parent(), begins)));
+        }
         if (ledger != null && !isWritingFiles) {
             passedVersion = ledger.ownership().version();
         }
@@ -121,36 +161,82 @@ public final class Forks {
             return;
         }
         Ownership ownership = ledger.ownership();
-        if (!ownership.isSettledAt(fork.version()) && ownership.version() <= fork.version()) {
+        long era = sequencer.eraOfTerm();
+        boolean knowsOfRecovery = sequencer.leader() != Sequencer.NOBODY
+                && (era == 0 || ledger.recoveries().has(era));
+        if (knowsOfRecovery && !ownership.isSettledAt(fork.version()) && ownership.version() <= fork.version()) {
             submitted = true;
             lastTryNs = nowNs;
             Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
-            if (fork.version() <= ownership.version() + 1 || mayPassTables) {
-                submissions.add(fork.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
-            } else {
-                boolean hasAccounts = ledger.names().accounts().size() > 0;
-                var _ = haveOthersTheirAccounts(fork).thenAccept(have -> {
-                    mayPassTables = hasAccounts && have;
-                    ended.run();
-                });
-            }
+            var _ = nextTable(fork, ledger)
+                    .thenAcceptAsync(
+                            next -> next.ifPresentOrElse(
+                                    table -> submissions.add(
+                                            table.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), lastReviewNs),
+                                    ended),
+                            stages.sequencer());
         }
     }
 
+    /** Answers a new shard's {@link Founding}, from a ledger that has all that was saved when it asked. */
+    public void found(Query.Founding query, Ledger ledger, Reply<Object> reply) {
+        Fork fork = wanted;
+        if (fork == null || ledger.ownership().version() < query.version()) {
+            reply.fail(Failure.unavailable("this shard has not forked yet"));
+        } else if (fork.version() != query.version() || !ledger.ownership().isYetToBegin(query.child())) {
+            reply.succeed(false);
+        } else if (!query.begins()) {
+            reply.succeed(true);
+        } else {
+            byte[] body = new Fork(fork.version(), query.child(), List.of(), fork.owners()).encode();
+            stages.sequencer()
+                    .execute(() ->
+                            submissions.add(body, Reply.of(_ -> reply.succeed(false), reply::fail), lastReviewNs));
+        }
+    }
+
+    /** Empty while it must wait. A fork replaces the last one's files, which after a recovery may be the only copy of its children. */
+    private CompletableFuture<Optional<Fork>> nextTable(Fork last, Ledger ledger) {
+        int version = ledger.ownership().version();
+        boolean hasAccounts = ledger.names().accounts().size() > 0;
+        List<Integer> lastChildren =
+                version < last.version() && ledger.recoveries().isOpen()
+                        ? tableOf(version).map(Fork::children).orElse(List.of())
+                        : List.of();
+        return stagesOf(lastChildren.stream()).thenCompose(children -> {
+            if (!children.stream().allMatch(Stage.BEGUN::equals)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            } else if (last.version() <= version + 1) {
+                return CompletableFuture.completedFuture(Optional.of(last));
+            }
+            return hasAccounts ? afterLostTables(last, version) : CompletableFuture.completedFuture(Optional.empty());
+        });
+    }
+
     /**
-     * A shard that is recovered from a copy which is several tables old drops accounts that it gave away long ago, and makes
-     * no files of them for their shards. So those must not have been lost too.
+     * A shard that is recovered from a copy which is several tables old has accounts that it gave away long ago. It drops them
+     * if their shards have them. If one of those has been lost too, it takes the tables in turn, and so forks it again.
      */
-    private CompletableFuture<Boolean> haveOthersTheirAccounts(Fork fork) {
-        return fork.owners().stream()
-                .distinct()
-                .filter(shard -> shard != fork.parent() && !fork.children().contains(shard))
-                .map(shard -> ask(shard, new Query.Status())
-                        .handle((status, failure) -> failure == null
-                                && (status.serving() || status.gauges().getOrDefault("accounts", 0L) > 0)))
-                .reduce(
-                        CompletableFuture.completedFuture(true),
-                        (all, one) -> all.thenCombine(one, Boolean::logicalAnd));
+    private CompletableFuture<Optional<Fork>> afterLostTables(Fork last, int version) {
+        return stagesOf(last.owners().stream()
+                        .distinct()
+                        .filter(shard ->
+                                shard != last.parent() && !last.children().contains(shard)))
+                .thenApply(others -> others.contains(Stage.NOT_BEGUN)
+                        ? tableOf(version + 1)
+                        : Optional.of(last).filter(_ -> !others.contains(Stage.SILENT)));
+    }
+
+    private Optional<Fork> tableOf(int version) {
+        return tables.stream().filter(table -> table.version() == version).findAny();
+    }
+
+    private CompletableFuture<List<Stage>> stagesOf(Stream<Integer> shards) {
+        List<CompletableFuture<Stage>> asked = shards.map(shard -> ask(shard, new Query.Status())
+                        .handle((status, failure) -> failure == null ? Stage.of(status) : Stage.SILENT))
+                .toList();
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
     }
 
     public void list(Query.ForkFiles query, Reply<Object> reply) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.Effects;
@@ -25,6 +26,9 @@ public final class Ownership implements Section {
 
     private static final int FIRST_VERSION = 1;
 
+    /** In a snapshot, it marks an item that names a child. */
+    private static final int NO_PARENT = 0;
+
     /** The shard that this one was forked from, and the last position that they share, with its time. */
     public record Origin(int parent, long position, long timeNs) {}
 
@@ -43,6 +47,9 @@ public final class Ownership implements Section {
     private volatile int version = FIRST_VERSION;
     private volatile boolean forking;
     private volatile @Nullable Origin origin;
+
+    /** The latest fork's children that are known to have cast no vote. */
+    private volatile List<Integer> unbegun = List.of();
 
     public Ownership(int shard, Sections state, Effects effects) {
         this.shard = shard;
@@ -100,7 +107,22 @@ public final class Ownership implements Section {
                 : fork.version() == version + 1;
         if (state.versions.has(RuleChange.FORKS) && isDue && fork.parent() == shard) {
             take(fork, true);
+            boolean isFirstTime =
+                    state.versions.has(RuleChange.CHILDREN_ARE_FOUNDED_ONCE) && !state.recoveries.isOpen();
+            unbegun = isFirstTime ? fork.children() : List.of();
+        } else if (fork.version() == version) {
+            unbegun = unbegun.stream().filter(child -> child != fork.parent()).toList();
         }
+    }
+
+    /** It is false once that child's own {@link Fork} has been journaled here. Any thread may call this. */
+    public boolean isYetToBegin(int child) {
+        return unbegun.contains(child);
+    }
+
+    /** A child's beginning may be among what was lost. */
+    void onRecovery() {
+        unbegun = List.of();
     }
 
     private void take(Fork fork, boolean isUnfinished) {
@@ -118,6 +140,7 @@ public final class Ownership implements Section {
             return false;
         }
         if (fork.parent() != shard) {
+            unbegun = List.of();
             origin = new Origin(fork.parent(), state.progress.position(), state.progress.timeNs());
             state.propagation.forkFrom(fork.parent());
             state.splitAgreement.forkFrom(fork.parent());
@@ -157,6 +180,8 @@ public final class Ownership implements Section {
             items.add(out ->
                     out.bool(false).varint(from.parent).varint(from.position).i64(from.timeNs));
         }
+        unbegun.forEach(
+                child -> items.add(out -> out.bool(false).varint(NO_PARENT).varint(child)));
         return Items.of(items, Consumer::accept);
     }
 
@@ -165,8 +190,14 @@ public final class Ownership implements Section {
         if (item.bool()) {
             boolean isUnfinished = item.bool();
             take((Fork) Body.read(item), isUnfinished);
+            return;
+        }
+        int parent = (int) item.varint();
+        if (parent == NO_PARENT) {
+            unbegun = Stream.concat(unbegun.stream(), Stream.of((int) item.varint()))
+                    .toList();
         } else {
-            origin = new Origin((int) item.varint(), item.varint(), item.i64());
+            origin = new Origin(parent, item.varint(), item.i64());
         }
     }
 }

@@ -31,6 +31,7 @@ public final class Recoveries implements Section {
         if (state.versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
             state.tokens.revokeAll();
             state.exchange.onRecovery();
+            state.ownership.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
             open = true;
             ids.add(restoration.id());
