@@ -25,7 +25,7 @@ final class Checker {
         terms.add(term);
     }
 
-    /** For a recovery by release 0.4.0, which used the lost terms again. */
+    /** For a recovery that uses the lost terms again, as release 0.4.0's did. */
     void forgetLeaders() {
         leaders.clear();
     }
