@@ -3,26 +3,29 @@
 `AnyOrderTest` delivers a seeded week to two real ledgers and the real `Reconciler`, and compares every account with a model written from the manual.
 A model wrote both. [The manual](../docs/testing.md#inputs-in-any-order) has the command.
 
-## The run of 10,000 seeds
+## The long runs
 
-It ran on 7 January 2027 with `-Dorder.seeds=10000`, in 3 min 19 s (12 CPU minutes) on a busy machine of 32 cores. Each seed is one run in the manual's order and three shuffled ones.
+Each seed is one run in the manual's order and three shuffled ones. No shape of failure is excused. On 7 January 2027, `-Dorder.seeds=10000` passed in 2.5 minutes on five cores:
 
 | Accounts of shuffled weeks | |
 |---|---|
-| Unflagged, and equal to the model | 91,324 |
-| Flagged | 27,025 |
-| Different, with an input of their own refused | 1,598 |
-| **Wrong, with no excuse** | **5** |
+| Unflagged, and equal to the model | 90,166 |
+| Flagged | 28,263 |
+| Different, with an input of their own refused | 1,571 |
+| Wrong, with no excuse | 0 |
 
-Four more seeds raised a flag in the manual's order. So **the property does not hold for all 10,000**. The test passed only because those nine runs shrink to five shapes, which were then in `KnownFailure`:
+Each new range of seeds was run after the fixes for the one before. Every seed that failed passes now, and `RareWeeksTest` keeps one for each shape. The last range still found three, so more remain to be found.
 
-| Runs | What fails | Why it is open |
-|---|---|---|
-| 4 | A deposit that happens to be a dividend's amount, gross or net of tax, is flagged `dividend_twice` | Cash has nothing else that tells it from the payment |
-| 2 | A dividend's payment, loaded as cash, counts twice if an amendment has changed the dividend | [Not tried](bugs/payment-of-an-amended-dividend.md) |
-| 1 | Shares whose trade is never reported miss a dividend that the statement which books them still lacks | Nothing says when they were bought. A statement after the pay date books it |
-| 1 | A split and then a dividend come after a statement that has the split, and the dividend is paid on the old shares | Found in the last run but one. Not tried |
-| 1 | Opening positions that come after a merger miss a dividend that came after its ratio | Its example stopped failing with a later fix of late actions, so it is off the list. The 10,000 seeds were not run again |
+| Seeds | Failing runs when first run |
+|---|---|
+| 0 to 10,000 | 8 |
+| 10,000 to 20,000 | 10 |
+| 20,000 to 40,000 | 8 |
+| 40,000 to 60,000 | 1 |
+| 60,000 to 100,000 | 3 |
+| 15,000 with more statements, amendments and payments, from a changed copy of the generator | 6 |
+
+Two of the failures were the test's own. It asked that a deposit be unflagged and a payment flagged though [their rows were the same](what-cash-is-for.md), and it sent no terms for options after a merger at a whole ratio.
 
 The test's first version failed in about one run in twenty. Its finds are in [bugs/](bugs).
 

@@ -64,7 +64,7 @@ final class Comparison {
     /** The later amendments that left their holdings' quantities alone, so that only cash can show them. */
     private final List<Amendment> cashAmendments = new ArrayList<>(0);
 
-    /** The currencies of holdings that have been corrected since, or busted twice. The statement may have a state in between, such as an earlier correction. */
+    /** The currencies of holdings that have been corrected since, busted twice, or busted though they agree. The statement may have a state in between, or the trade booked anew at another price. */
     private final Set<String> partlyAmended = new HashSet<>();
 
     private final List<Accrued> dividends;
@@ -178,7 +178,7 @@ final class Comparison {
         BigDecimal amended = sides.amendments.isEmpty()
                 ? ZERO
                 : sum(sides.amendments.stream().map(Amendment::quantity));
-        if (sides.amendments.size() > 1) {
+        if (sides.amendments.size() > 1 || (agrees && amended.signum() != 0)) {
             sides.amendments.forEach(later -> partlyAmended.add(later.currency()));
         }
         if (amended.signum() == 0) {

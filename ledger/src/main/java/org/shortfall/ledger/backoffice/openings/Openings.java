@@ -102,6 +102,7 @@ public final class Openings {
             opened(account, book, instrument);
         } else {
             effects.opening(account, book, instrument, millionths);
+            state.doubts.traded(account, instrument);
         }
         trades.cashIfCurrency(account, book, instrument);
         return Verdict.SAVED;

@@ -148,11 +148,12 @@ public final class StatementHistory {
         }
     }
 
-    /** Goes before a new cut-off is set. A statement opens an account that has held nothing yet. */
+    /** Goes before a new cut-off is set. A statement opens an account that has had no holding and no cut-off yet. */
     void closing(int account, CutOff cutOff, boolean hasBegun) {
         Shown old = of(account);
         long openedNs = old.openedNs;
-        if (cutOff.withCash() && (cutOff.opening() || !hasBegun)) {
+        if (cutOff.withCash()
+                && (cutOff.opening() || (!hasBegun && state.cutOffs.of(account).cashNs() == 0))) {
             openedNs = cutOff.timeNs();
         } else if (cutOff.withCash() && state.cutOffs.of(account).cashNs() == 0) {
             openedNs = Math.min(cutOff.timeNs(), state.undated.loadedNs(account));
