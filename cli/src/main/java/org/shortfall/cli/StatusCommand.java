@@ -1,6 +1,8 @@
 package org.shortfall.cli;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
@@ -51,7 +53,24 @@ final class StatusCommand extends Subcommand {
                     status == null ? report.problem() : status.explanation());
         }
         table.print(out());
+        printRules(reports);
         printFeeds(reports);
+    }
+
+    /** A node that is still replaying its journal may show an earlier version than its shard's. */
+    private void printRules(List<NodeReport> reports) {
+        SortedMap<Integer, Long> byShard = new TreeMap<>();
+        for (NodeReport report : reports) {
+            NodeStatus status = report.status();
+            if (status != null && status.serving()) {
+                byShard.merge(status.shard(), status.gauges().getOrDefault("rules_version", 0L), Math::max);
+            }
+        }
+        if (!byShard.isEmpty()) {
+            out().println();
+        }
+        byShard.forEach(
+                (shard, version) -> out().println("Shard " + shard + " follows version " + version + " of the rules."));
     }
 
     private void printFeeds(List<NodeReport> reports) {

@@ -70,6 +70,8 @@ class UpgradeIT {
                 oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
+                assertThat(cluster.output("status"))
+                        .contains("Shard 2 follows version " + Version.CURRENT.number() + " of the rules.");
             }
             List<String> exported = cluster.exported("a");
             cluster.down();

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Expiry;
@@ -127,6 +128,18 @@ class RecoveredShardTest {
         again(SPLIT);
 
         assertAlike("X");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"110,true,true", "110,false,true", "55,true,false", "55,false,false"})
+    void anOverrideThatTheDecidingShardLostIsDoubtedIfItHasTheOldSharesPrice(
+            String price, boolean splitComesFirst, boolean isDoubted) {
+        first.rig.apply(new Restoration(65));
+        Input override = new PriceOverride("X", price(price), "kim", "halted", 70 * SECOND);
+
+        (splitComesFirst ? List.of(SPLIT, override) : List.of(override, SPLIT)).forEach(this::again);
+
+        assertThat(doubts(first, "A").contains(LATE_SPLIT)).isEqualTo(isDoubted);
     }
 
     private void lose(Input... inputs) {

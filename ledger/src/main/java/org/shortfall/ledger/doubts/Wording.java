@@ -105,6 +105,7 @@ public enum Wording {
             "its new terms, or an exercise on them, may have come before the upgrade: check both, then confirm it"),
     DECIDED_BEFORE_ACTION(
             "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
+    OVERRIDE_IN_OLD_SHARES("its override may be a price of the old shares: send it in the new ones, then confirm it"),
     LOST_ACTION("this shard lost its split or adjustment of %s in a recovery: load the actions again"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),

@@ -30,7 +30,7 @@ public record StatedTime(long timeNs, List<Long> given) {
 
     /** Whether this can't be a copy of an input that was saved with that time, which may be {@link Original#NO_TIME}. */
     public boolean differsFrom(long originalNs) {
-        if (timeNs == originalNs) {
+        if (timeNs == originalNs || (timeNs < originalNs && originalNs <= givenBeforeUpgradeNs())) {
             return false;
         }
         Span own = spanOf(timeNs);
@@ -43,6 +43,12 @@ public record StatedTime(long timeNs, List<Long> given) {
         return gapNs > (mayBeForgotten ? SAME_DATE_WITHIN_NS : SAME_WITHIN_NS);
     }
 
+    /** Any time up to this may have been given as a row was loaded. The true one is earlier, whereas a number's next use is later. */
+    private long givenBeforeUpgradeNs() {
+        int at = given.indexOf(StatedTimes.AND_EARLIER);
+        return at % 2 == 1 ? given.get(at - 1) : Long.MIN_VALUE;
+    }
+
     /** The time to save with an original whose time has no other use. */
     public long toSaveNs() {
         return spanOf(timeNs).equals(Span.ANY) ? Original.NO_TIME : timeNs;
@@ -53,7 +59,7 @@ public record StatedTime(long timeNs, List<Long> given) {
         long firstNs = Long.MAX_VALUE;
         long lastNs = 0;
         for (int at = 0; at < given.size(); at += 2) {
-            if (given.get(at) == ofNs) {
+            if (given.get(at) == ofNs && given.get(at + 1) != StatedTimes.AND_EARLIER) {
                 firstNs = Math.min(firstNs, given.get(at + 1));
                 lastNs = Math.max(lastNs, given.get(at + 1));
             }

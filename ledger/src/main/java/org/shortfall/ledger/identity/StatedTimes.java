@@ -14,6 +14,9 @@ import org.shortfall.ledger.snapshot.Section;
 public final class StatedTimes {
     static final int MOST_NUMBERS = 2 * 32;
 
+    /** In place of a date, after the latest time that an earlier version gave. It kept none of those before that. */
+    static final long AND_EARLIER = Long.MAX_VALUE;
+
     private final BooleanSupplier areCompared;
 
     /**
@@ -36,6 +39,10 @@ public final class StatedTimes {
         }
         numbers.addAll(at, List.of(timeNs, dateNs));
         given.put(account, List.copyOf(numbers.subList(0, Math.min(numbers.size(), MOST_NUMBERS))));
+    }
+
+    public void noteGivenBeforeUpgrade(int account, long latestNs) {
+        noteGiven(account, latestNs, AND_EARLIER);
     }
 
     public StatedTime of(int account, long timeNs) {

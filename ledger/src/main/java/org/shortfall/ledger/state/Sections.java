@@ -179,6 +179,7 @@ public final class Sections {
         prices = new PriceDoubts(this, effects);
         repricing = new Repricing(this, effects);
         expired = new ExpiredInstruments(this, effects);
+        versions.onActivation(RuleChange.REPEATS_KEEP_THEIR_TIME, undated::passOnGivenTimes);
     }
 
     Map<Part, Section> byPart() {

@@ -167,6 +167,7 @@ public final class StatusReport {
         totals.put("entries", core.commitIndex());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
         gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
+        gauges.put("rules_version", ledger == null ? 0L : ledger.version().number());
         gauges.put("paired", core.paired() ? 1L : 0L);
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         gauges.put(

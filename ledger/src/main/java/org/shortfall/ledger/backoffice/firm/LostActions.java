@@ -13,6 +13,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -26,6 +28,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
 import org.shortfall.model.naming.OsiSymbol;
@@ -155,6 +158,24 @@ public final class LostActions implements Section {
                 each, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.TERMS_BEFORE_SPLIT));
         doubt.accept(id);
         state.instruments.optionsOn(id).forEach(doubt);
+    }
+
+    /** An override that the deciding shard has lost is dated anew when it is repeated, and so misses the splits since. */
+    public void adjusted(int id, Adjustment old) {
+        Adjustment now = state.adjustments.of(id);
+        PriceOverride override = now.override();
+        Conversion latest = now.latestConversion();
+        if (!state.recoveries.isOpen()
+                || override == null
+                || latest == null
+                || override.timeNs() < latest.effectiveNs()
+                || (override.equals(old.override()) && latest.equals(old.latestConversion()))) {
+            return;
+        }
+        long mark = state.adjustments.marketMark(id);
+        if (Math.abs(override.price() - latest.ratio().priceBefore(mark)) < Math.abs(override.price() - mark)) {
+            state.doubts.raiseOnInstrument(id, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.OVERRIDE_IN_OLD_SHARES));
+        }
     }
 
     private @Nullable IncludedAction firstLost(Held held) {

@@ -303,6 +303,15 @@ public final class UndatedOpenings {
         return hasOneCutOff() && cutOff.timeNs() < state.cutOffs.of(account).tradesNs();
     }
 
+    /** An earlier version kept only the latest time that it gave to an account's rows. */
+    public void passOnGivenTimes() {
+        for (int account = 0; account < state.names.accounts().size(); account++) {
+            if (of(account).untimed.givenNs > 0) {
+                state.times.noteGivenBeforeUpgrade(account, of(account).untimed.givenNs);
+            }
+        }
+    }
+
     public Verdict take(UnknownTime time) {
         if (time.ofPositions()) {
             undatedPositionsFollow(state.names.accounts().id(time.account()));

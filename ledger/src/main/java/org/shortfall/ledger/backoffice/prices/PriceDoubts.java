@@ -182,6 +182,7 @@ public final class PriceDoubts {
     private void adjusted(Adjustment old, int id) {
         suspectMarks.adjusted(id, old);
         jumps.adjusted(id, old);
+        state.lostActions.adjusted(id, old);
         Adjustment now = state.adjustments.of(id);
         if (now.conversions().size() > old.conversions().size()) {
             Conversion conversion = now.conversions().getLast();

@@ -1,0 +1,108 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.longRate;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
+import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.UnknownTime;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+
+/** Inputs that were first sent under version 4, which kept less of them. */
+class ResentAfterUpgradeTest {
+    private static final long HOUR_S = 3600;
+    private static final Input FIRST_TERMS = Inputs.instrument("X", Kind.STOCK, 100, longRate(25), "USD", "main");
+
+    private final Desk desk = new Desk(
+            Version.V4,
+            FIRST_TERMS,
+            stock("Y", 100),
+            account("A", 0),
+            account("B", 0),
+            new OpeningPosition("A", "", "X", 10));
+
+    @Test
+    void aFillThatHadNoTimeIsARepeatAtItsTrueOne() {
+        desk.rig.apply(new UnknownTime("B", 0, 20 * HOUR_S * SECOND), fill(1, "B", 20));
+        desk.rig.apply(new UnknownTime("B", 0, 30 * HOUR_S * SECOND), fill(2, "B", 30), fill(3, "A", 30));
+        upgrade();
+
+        assertThat(desk.rig.apply(fill(1, "B", 10), fill(2, "B", 25)).outcomes())
+                .containsOnly(DUPLICATE);
+        assertThat(desk.rig.apply(fill(1, "B", 44), fill(3, "A", 25)).outcomes())
+                .containsOnly(CONFLICT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "rates that were replaced before version 5 come back with an old file",
+            withExceptions = AssertionError.class)
+    void replacedRatesStayReplaced() {
+        desk.send(Rows.terms("X long_rate=0.5"));
+        upgrade();
+
+        assertThat(desk.send(FIRST_TERMS)).isEqualTo(REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a row of confirmations from before version 5 counts once more",
+            withExceptions = AssertionError.class)
+    void aConfirmationCountsOnce() {
+        desk.tick("X", "10", 10);
+        desk.send(new PriceConfirmation("X", "kim", "news", 20 * SECOND));
+        upgrade();
+        desk.tick("X", "100", 200);
+
+        desk.send(new PriceConfirmation("X", "kim", "news", 210 * SECOND, true));
+
+        assertThat(doubts(desk, "A")).contains(SUSPECT_MARK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an action that was refused before version 5 flags nobody until it is sent again",
+            withExceptions = AssertionError.class)
+    void aRefusedDividendFlagsItsHolders() {
+        desk.send(new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND));
+        upgrade();
+
+        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
+    }
+
+    @Test
+    void itDoesOnceItIsSentAgain() {
+        Dividend dividend = new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND);
+        assertThat(desk.send(dividend)).isEqualTo(REFUSED);
+        upgrade();
+
+        assertThat(desk.send(dividend)).isEqualTo(REFUSED);
+        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
+    }
+
+    private static Fill fill(long sequence, String account, long hour) {
+        return new Fill("oms", sequence, account, "", "Y", 1, price("100"), hour * HOUR_S * SECOND);
+    }
+
+    private void upgrade() {
+        desk.rig.apply(new Activation(Version.V5));
+        ContractDesk.restart(desk);
+    }
+}
