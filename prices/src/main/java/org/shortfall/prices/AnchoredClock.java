@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Timing;
 
@@ -18,10 +19,7 @@ final class AnchoredClock {
     private static final int SLEW_DIVISOR = 1_000;
 
     private final Clock clock;
-    private final long toleranceNs;
     private long anchorNs;
-    private long startedNs;
-    private long rivalStartNs = Long.MAX_VALUE;
     private long wallOffsetNs;
     private long readAtNs;
     private long agreedAtNs;
@@ -32,13 +30,13 @@ final class AnchoredClock {
     private long provedEarlierNs = Long.MIN_VALUE;
     private long provingSinceNs;
 
-    /** @param toleranceNs a clock that is this far out still counts as right */
-    AnchoredClock(Clock clock, long toleranceNs) {
-        this.toleranceNs = toleranceNs;
+    /** The greatest that any has proved since this process started. It moves with the anchor's slew, as the monotonic clock may drift. */
+    private final AtomicLong everProvedNs = new AtomicLong(Long.MIN_VALUE / 2);
+
+    AnchoredClock(Clock clock) {
         this.clock = clock;
         wallOffsetNs = readWallOffsetNs();
         anchorNs = wallOffsetNs;
-        startedNs = wallOffsetNs;
         readAtNs = clock.monotonicNs();
         agreedAtNs = readAtNs;
         provingSinceNs = readAtNs;
@@ -47,11 +45,6 @@ final class AnchoredClock {
 
     long anchorNs() {
         return anchorNs;
-    }
-
-    /** The anchor as it would be had it followed no step since this process started, but for those that trim a right clock or correct a fast one. */
-    long startedNs() {
-        return startedNs;
     }
 
     long wallOffsetNs() {
@@ -63,37 +56,31 @@ final class AnchoredClock {
         return Math.max(anchorNs, wallOffsetNs);
     }
 
+    /** Any thread may call this. */
+    long everProvedNs() {
+        return everProvedNs.get();
+    }
+
     void feedReached(long watermarkNs, long nowNs) {
+        everProvedNs.accumulateAndGet(watermarkNs - nowNs, Math::max);
         provedNs = Math.max(provedNs, watermarkNs - nowNs);
         if (Math.abs(nowNs + anchorNs - watermarkNs) <= Timing.FRESH_NS) {
             feedConfirmedAtNs = nowNs;
         }
     }
 
-    /**
-     * @param lowestNs no step takes the anchor further back than this
-     * @param lowestStartNs the least of all nodes' {@link #startedNs}
-     */
-    void read(long nowNs, long lowestNs, long lowestStartNs) {
+    /** @param lowestNs no step takes the anchor further back than this */
+    void read(long nowNs, long lowestNs) {
         wallOffsetNs = readWallOffsetNs();
-        long beforeNs = anchorNs;
         long stepNs = wallOffsetNs - anchorNs;
         if (Math.abs(stepNs) < SMALLEST_STEP_NS) {
             long slewNs = Math.max(0, nowNs - readAtNs) / SLEW_DIVISOR;
-            anchorNs += Math.clamp(stepNs, -slewNs, slewNs);
+            long movedNs = Math.clamp(stepNs, -slewNs, slewNs);
+            anchorNs += movedNs;
+            everProvedNs.addAndGet(movedNs);
             agreedAtNs = nowNs;
         } else if (nowNs - agreedAtNs >= STEP_LASTS_NS) {
             followStep(nowNs, lowestNs);
-        }
-        if (Math.abs(stepNs) <= toleranceNs) {
-            startedNs += anchorNs - beforeNs;
-        }
-        // A peer that differed before this clock went back shows that to be a correction. One that started since shows
-        // nothing.
-        if (wallOffsetNs >= startedNs - toleranceNs) {
-            rivalStartNs = lowestStartNs;
-        } else {
-            startedNs = Math.min(startedNs, Math.max(anchorNs, rivalStartNs));
         }
         readAtNs = nowNs;
         if (nowNs - provingSinceNs >= EVIDENCE_LASTS_NS / 2) {

@@ -233,7 +233,7 @@ public final class Freshness {
     }
 
     private long wallNs(long nowNs) {
-        return Math.max(clock.wallNs(), time.unsteppedNs(nowNs));
+        return Math.max(clock.wallNs(), time.provedNs(nowNs));
     }
 
     private int tickAgeMs(long timeNs) {

@@ -12,6 +12,7 @@ import org.shortfall.protocol.Watermark;
 /** What desks send each other. Any may be lost, repeated or late. A changed layout takes a new code. */
 sealed interface PeerMessage {
     int PING = 1;
+    int PONG = 2;
     int RESEND = 4;
     int RELAY = 5;
     int LATE_RELAY = 6;
@@ -20,19 +21,11 @@ sealed interface PeerMessage {
     int OMITTED = 12;
     int DISPUTED = 13;
     int OUTDATED = 14;
-    int PONG = 15;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
     /** The offsets turn the sender's monotonic time into its wall time: see {@link AnchoredClock}. */
-    record Pong(
-            long boot,
-            Ping ping,
-            long monotonicNs,
-            long anchorNs,
-            long wallOffsetNs,
-            long startedNs,
-            long epochIntervalNs)
+    record Pong(long boot, Ping ping, long monotonicNs, long anchorNs, long wallOffsetNs, long epochIntervalNs)
             implements PeerMessage {
         long lateOffsetNs() {
             return Math.max(anchorNs, wallOffsetNs);
@@ -86,7 +79,6 @@ sealed interface PeerMessage {
                         .i64(pong.monotonicNs)
                         .i64(pong.anchorNs)
                         .i64(pong.wallOffsetNs)
-                        .i64(pong.startedNs)
                         .varint(pong.epochIntervalNs);
             case Relay relay -> {
                 out.u8(RELAY).i64(relay.boot).varint(relay.number).varint(relay.needsFrom);
@@ -111,8 +103,7 @@ sealed interface PeerMessage {
         int code = in.u8();
         PeerMessage message = switch (code) {
             case PING -> new Ping(in.i64(), in.i64());
-            case PONG ->
-                new Pong(in.i64(), new Ping(in.i64(), in.i64()), in.i64(), in.i64(), in.i64(), in.i64(), in.varint());
+            case PONG -> new Pong(in.i64(), new Ping(in.i64(), in.i64()), in.i64(), in.i64(), in.i64(), in.varint());
             case RELAY ->
                 new Relay(
                         in.i64(),

@@ -24,7 +24,6 @@ final class Timekeeper {
     private final AnchoredClock own;
     private final AgreedClock agreed;
     private final @Nullable PeerClock[] peers;
-    private long lowestStartNs = Long.MAX_VALUE;
     private long pingedAtNs;
     private long busyAtNs;
     private boolean checked;
@@ -36,18 +35,16 @@ final class Timekeeper {
     private long highestEpochNs;
 
     private volatile TimeBounds bounds;
-    private volatile long startedOffsetNs;
 
     Timekeeper(PriceDesk.Options options, Clock clock, PriceDesk.Output output) {
         this.options = options;
         this.output = output;
-        own = new AnchoredClock(clock, options.feedClockErrorNs());
+        own = new AnchoredClock(clock);
         peers = new PeerClock[options.members()];
         busyAtNs = clock.monotonicNs();
         pingedAtNs = busyAtNs - PING_EVERY_NS;
         checked = options.members() == 1;
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
-        startedOffsetNs = own.startedNs();
         agreed = new AgreedClock(clock, own.anchorNs(), checked);
     }
 
@@ -60,16 +57,13 @@ final class Timekeeper {
         return bounds;
     }
 
-    /**
-     * Any thread may call this. It is the time by the clocks as most of them were when their processes started, and no
-     * age counts from earlier. Three clocks that go back together may have been fast, or be wrong now beside a late feed.
-     */
-    long unsteppedNs(long nowNs) {
-        return nowNs + startedOffsetNs;
+    /** Any thread may call this. A feed has shown that it is this late by now, wherever the clocks have been stepped since. */
+    long provedNs(long nowNs) {
+        return nowNs + own.everProvedNs();
     }
 
     void tick(long nowNs) {
-        own.read(nowNs, lowestBorneOutNs(), lowestStartNs);
+        own.read(nowNs, lowestBorneOutNs());
         vote(nowNs);
         pingIfDue(nowNs);
     }
@@ -139,15 +133,7 @@ final class Timekeeper {
         }
         output.send(
                 peer,
-                new Pong(
-                                options.bootId(),
-                                ping,
-                                nowNs,
-                                own.anchorNs(),
-                                own.wallOffsetNs(),
-                                own.startedNs(),
-                                epochIntervalNs)
-                        .encode());
+                new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.wallOffsetNs(), epochIntervalNs).encode());
     }
 
     void onPong(int peer, Pong pong, long nowNs) {
@@ -197,8 +183,6 @@ final class Timekeeper {
     private void vote(long nowNs) {
         long[] early = new long[peers.length];
         long[] late = new long[peers.length];
-        long[] started = new long[peers.length];
-        started[0] = own.startedNs();
         early[0] = own.anchorNs();
         late[0] = own.lateOffsetNs();
         long earliestNs = early[0];
@@ -210,16 +194,12 @@ final class Timekeeper {
                 long lateVoteNs = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs());
                 earliestNs = Math.min(earliestNs, earlyVoteNs);
                 latestNs = Math.max(latestNs, lateVoteNs);
-                started[votes] = peer.vote(own.startedNs(), peer.latest().startedNs());
                 early[votes] = earlyVoteNs - peer.driftNs(nowNs);
                 late[votes++] = lateVoteNs + peer.driftNs(nowNs);
             }
         }
         Arrays.sort(early, 0, votes);
         Arrays.sort(late, 0, votes);
-        Arrays.sort(started, 0, votes);
-        startedOffsetNs = started[votes / 2];
-        lowestStartNs = started[0];
         // Drift takes no bound past every clock, or a site that is cut off would come to refuse its own feeds.
         long earlyNs = Math.max(earliestNs, early[(votes - 1) / 2]);
         long lateNs = Math.max(own.anchorNs(), Math.min(latestNs, late[votes / 2]));
