@@ -20,6 +20,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.protocol.Postings;
 
@@ -98,5 +99,27 @@ class SuspenseTest {
         assertThat(rig.apply(stock("ACME", 10), last).outcomes()).containsExactly(SAVED, SAVED);
 
         assertThat(rig.margin("A").equity()).isEqualByComparingTo("1000001");
+    }
+
+    @Test
+    void aSourceThatFillsSuspenseLeavesRoomForTheOthers() {
+        rig.apply(fill(Suspense.LIMIT + 1, "A", "ACME", 1, 9), account("A", 0));
+        int rows = 5000;
+        for (int first = 0; first < Suspense.LIMIT; first += rows) {
+            Postings batch = new Postings(Postings.Type.FILLS, rows);
+            IntStream.range(first, first + rows)
+                    .forEach(sequence -> batch.addFill(0, sequence, 0, 0, 0, 1, 9 * ONE, 0));
+            rig.ledger.apply(Rig.bytes(batch));
+        }
+        List<Fill> others = IntStream.rangeClosed(0, Suspense.SHARE)
+                .mapToObj(sequence -> new Fill("other", sequence, "B", "", "ACME", 1, ONE, 0))
+                .toList();
+
+        for (int first = 0; first < Suspense.SHARE; first += rows) {
+            assertThat(rig.apply(Inputs.fills(others.subList(first, first + rows)))
+                            .outcomes())
+                    .containsOnly(SAVED);
+        }
+        assertThat(rig.apply(others.getLast()).outcomes()).containsExactly(Outcome.REFUSED);
     }
 }

@@ -29,6 +29,7 @@ public enum RuleChange {
 
     SHARDS_EXCHANGE_NUMBERS(V5, "Shards tell each other the numbers that they save, and flag one that two have saved."),
     LOOK_ALIKES_FLAGGED(V5, "An account is flagged while inputs wait for a name that is much like its own."),
+    SUSPENSE_IS_SHARED(V5, "A source that fills suspense leaves some room for the others."),
     WIDE_FINGERPRINTS(V5, "A fingerprint is saved with 64 bits, and no longer 32."),
     REPEATS_KEEP_THEIR_TIME(
             V5, "A numbered fill or cash movement that states another time than its original is a conflict."),

@@ -154,7 +154,7 @@ public final class Sections {
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);
-        suspense = new Suspense(names, accounts, doubts);
+        suspense = new Suspense(names, accounts, doubts, () -> versions.has(RuleChange.SUSPENSE_IS_SHARED));
         adjustments = new Adjustments(
                 instruments,
                 effects,

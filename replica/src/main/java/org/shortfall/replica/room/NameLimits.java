@@ -14,6 +14,7 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentsNamed;
 import org.shortfall.model.Report;
+import org.shortfall.model.Role;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.Body;
@@ -37,28 +38,43 @@ record NameLimits(int accounts, int instruments, int books, int sources) {
     void findRowsPast(Body body, NameTables known, BiConsumer<Integer, String> found) {
         for (NameSpace space : NameSpace.ALL) {
             Names table = known.of(space);
-            int room = limit(space) - table.size();
-            if (room >= MOST_IN_BATCH) {
+            if (limitForTrades(space) - table.size() >= MOST_IN_BATCH) {
                 continue;
             }
             Set<String> added = new HashSet<>();
             for (int row = 0; row < body.inputCount(); row++) {
+                int limit = isOfTrading(body, row) ? limitForTrades(space) : limit(space);
                 for (String name : namesIn(body, row, space).toList()) {
-                    if (table.id(name) == Names.UNKNOWN && added.add(name) && added.size() > room) {
+                    if (table.id(name) == Names.UNKNOWN && added.add(name) && added.size() > limit - table.size()) {
                         added.remove(name);
                         found.accept(
                                 row,
                                 String.format(
                                         Locale.ROOT,
-                                        "%s %s is past the shard's limit of %,d %s names",
+                                        "%s %s is past the shard's limit of %,d %s names%s",
                                         space.label(),
                                         name,
-                                        limit(space),
-                                        space.label()));
+                                        limit,
+                                        space.label(),
+                                        limit < limit(space) ? " for trades and cash: define it first" : ""));
                     }
                 }
             }
         }
+    }
+
+    /** No name is ever given back, so a sender of trades must not be able to take all that could still be defined. */
+    private int limitForTrades(NameSpace space) {
+        return limit(space) - (space == NameSpace.ACCOUNT || space == NameSpace.INSTRUMENT ? limit(space) / 4 : 0);
+    }
+
+    private static boolean isOfTrading(Body body, int row) {
+        return switch (body) {
+            case Postings postings -> postings.type().isTrades();
+            case Translated translated -> isOfTrading(translated.postings(), row);
+            case Records records -> Role.neededFor(records.inputs().get(row)) != Role.ADMIN;
+            default -> false;
+        };
     }
 
     private int limit(NameSpace space) {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.names.NameTables;
@@ -262,6 +263,46 @@ class ShardRoomTest {
                 new Account("B", Method.RULES, BigDecimal.ZERO), new Account("C", Method.RULES, BigDecimal.ZERO));
         assertThat(past.apply(twoAccounts)).containsOnlyKeys(1);
         assertThat(past.apply(twoAccounts).get(1)).startsWith("account C");
+    }
+
+    @Test
+    void tradesLeaveAQuarterOfTheNamesToBeDefined() {
+        NameTables known = new NameTables();
+        List.of("A", "junk", "more junk").forEach(known.accounts()::intern);
+        NameLimits limits = new NameLimits(4, 4, 4, 4);
+        Map<Integer, String> found = new HashMap<>();
+
+        limits.findRowsPast(records(new Account("B", Method.RULES, BigDecimal.ZERO)), known, found::put);
+        assertThat(found).isEmpty();
+        limits.findRowsPast(records(new Fill("venue", 1, "B", "", "ACME", 1, 1, 0)), known, found::put);
+        assertThat(found.get(0)).contains("define it first");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "One sender of trades can use up a shard's names of books",
+            withExceptions = AssertionError.class)
+    void oneSendersBooksLeaveRoomForAnothers() {
+        NameTables known = new NameTables();
+        List.of("junk", "more junk", "yet more", "the last").forEach(known.books()::intern);
+        Map<Integer, String> found = new HashMap<>();
+
+        new NameLimits(4, 4, 4, 4)
+                .findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, found::put);
+
+        assertThat(found).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard whose heap is spent takes no new instrument, and later firm-wide inputs wait behind it",
+            withExceptions = AssertionError.class)
+    void aShardWhoseReserveIsSpentStillTakesWhatShardOneHasAccepted() {
+        members.forEach(member -> member.liveBytes = member.sizeBytes() - MIB);
+        review(members);
+
+        assertThat(refusal(members.getFirst(), new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1)))))
+                .isNull();
     }
 
     private void review(List<Member> live) {

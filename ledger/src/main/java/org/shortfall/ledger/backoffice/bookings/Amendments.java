@@ -99,7 +99,8 @@ final class Amendments {
             stated.forget(amendment);
             return repeats.refuse(amendment.id(), amendment, Trades.TOO_OLD);
         }
-        if (suspense.isFull() && !(target instanceof Found found && addsNoWait(amendment, found))) {
+        if (suspense.isFullFor(amendment.id().source())
+                && !(target instanceof Found found && addsNoWait(amendment, found))) {
             return repeats.refuse(amendment.id(), amendment, Suspense.FULL);
         }
         if (target instanceof Found found) {

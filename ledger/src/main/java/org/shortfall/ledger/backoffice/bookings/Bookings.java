@@ -121,7 +121,7 @@ public final class Bookings {
                         price,
                         timeNs);
             }
-        } else if (suspense.isFull()) {
+        } else if (suspense.isFullFor(names.sources().name(source))) {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
             return repeats.refuse(fill.id(), fill, Suspense.FULL);
         } else {
@@ -179,7 +179,7 @@ public final class Bookings {
         if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
             return instruments.notACurrency(currency);
         }
-        if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
+        if (suspense.isFullFor(cash.source()) && needOfCash(account, currency, timeOf(cash)) != null) {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
         identities.save(source, cash.sequence(), fingerprint, stated.toSaveNs(), account);

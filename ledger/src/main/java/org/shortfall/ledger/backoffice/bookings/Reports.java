@@ -119,7 +119,7 @@ public final class Reports {
         } else if (bookings.isTooOld(instrument, execution.timeNs())) {
             return repeats.refuse(id, execution, Trades.TOO_OLD);
         }
-        if (suspense.isFull() && bookings.wouldWait(execution)) {
+        if (suspense.isFullFor(execution.id().source()) && bookings.wouldWait(execution)) {
             return repeats.refuse(id, execution, Suspense.FULL);
         }
         kept.put(id, Kept.Root.of(execution));

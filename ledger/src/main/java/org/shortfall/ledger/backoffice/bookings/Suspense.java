@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -30,6 +32,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Report;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.TermsDismissal;
@@ -41,6 +44,13 @@ import org.shortfall.protocol.Smile;
 /** Saved inputs that name something undefined, or are from before a statement. Each is filed under one need at a time. */
 public final class Suspense implements Section {
     public static final int LIMIT = 1_000_000;
+
+    /** What a source may have waiting although others have filled suspense, while it is less than a tenth over its limit. */
+    public static final int SHARE = 10_000;
+
+    /** Stands for the source of openings and terms. */
+    public static final String NO_SOURCE = "";
+
     public static final Verdict FULL = Verdict.refused(
             "it names something undefined, and suspense already holds its limit of " + LIMIT + " inputs");
 
@@ -65,6 +75,8 @@ public final class Suspense implements Section {
     private final NameTables names;
     private final Accounts accounts;
     private final Doubts doubts;
+    private final BooleanSupplier isShared;
+    private final Map<String, Integer> countsBySource = new HashMap<>();
     private final NavigableMap<Long, Waiting> byPosition = new TreeMap<>();
     private final Map<Need, NavigableMap<Long, Waiting>> byNeed = new HashMap<>();
     private final Map<Subject, Waiting> bySubject = new HashMap<>();
@@ -77,7 +89,8 @@ public final class Suspense implements Section {
     private BitSet newlyAwaitingHoldings = new BitSet();
     private int waitingTerms;
 
-    public Suspense(NameTables names, Accounts accounts, Doubts doubts) {
+    public Suspense(NameTables names, Accounts accounts, Doubts doubts, BooleanSupplier isShared) {
+        this.isShared = isShared;
         this.names = names;
         this.accounts = accounts;
         this.doubts = doubts;
@@ -92,8 +105,11 @@ public final class Suspense implements Section {
         return waitingTerms > 0;
     }
 
-    public boolean isFull() {
-        return size() >= LIMIT;
+    public boolean isFullFor(String source) {
+        return size() >= LIMIT
+                && (size() >= LIMIT + LIMIT / 10
+                        || countsBySource.getOrDefault(source, 0) >= SHARE
+                        || !isShared.getAsBoolean());
     }
 
     public void add(long position, Input input, Need need) {
@@ -106,6 +122,7 @@ public final class Suspense implements Section {
     private void file(Waiting waiting) {
         byPosition.put(waiting.position, waiting);
         countTrade(waiting, 1);
+        countsBySource.merge(sourceOf(waiting.input), 1, Integer::sum);
         waitingTerms += isTerms(waiting.input) ? 1 : 0;
         byNeed.computeIfAbsent(waiting.need, _ -> new TreeMap<>()).put(waiting.position, waiting);
         if (waiting.need.isHolding()) {
@@ -215,6 +232,7 @@ public final class Suspense implements Section {
     private void remove(Waiting waiting) {
         byPosition.remove(waiting.position);
         countTrade(waiting, -1);
+        countsBySource.computeIfPresent(sourceOf(waiting.input), (_, count) -> count == 1 ? null : count - 1);
         waitingTerms -= isTerms(waiting.input) ? 1 : 0;
         unfile(byNeed, waiting.need, waiting);
         if (waiting.need.isHolding()) {
@@ -301,6 +319,15 @@ public final class Suspense implements Section {
 
     private int accountOf(Input.ForAccount posting) {
         return names.accounts().id(posting.account());
+    }
+
+    private static String sourceOf(Input input) {
+        return switch (input) {
+            case Report report -> report.id().source();
+            case CashMovement cash -> cash.source();
+            case Delivery delivery -> delivery.source();
+            default -> NO_SOURCE;
+        };
     }
 
     private static boolean isTerms(Input input) {

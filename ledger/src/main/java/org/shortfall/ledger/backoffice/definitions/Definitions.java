@@ -118,7 +118,7 @@ public final class Definitions {
 
     /** This shard's own fills can't keep out terms that the deciding shard has accepted. */
     private boolean lacksRoom() {
-        return suspense.isFull() && !state.propagation.isTaking();
+        return suspense.isFullFor(Suspense.NO_SOURCE) && !state.propagation.isTaking();
     }
 
     public Verdict instrument(Instrument sent) {

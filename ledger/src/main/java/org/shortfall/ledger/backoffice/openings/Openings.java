@@ -190,7 +190,7 @@ public final class Openings {
             suspense.supersede(opening);
         } else if (isStrict() && suspense.holdsTradeIn(opening)) {
             return Verdict.OPENED_OTHERWISE;
-        } else if (suspense.isFull()) {
+        } else if (suspense.isFullFor(Suspense.NO_SOURCE)) {
             return Suspense.FULL;
         }
         suspense.add(state.progress.position(), opening, need);

@@ -83,7 +83,8 @@ public final class Deliveries {
         if (state.instruments.isListed(option)) {
             var _ = underlyingTrade(delivery, option);
         }
-        if (state.suspense.isFull() && (isChecked() || need(state.progress.position(), delivery) != null)) {
+        if (state.suspense.isFullFor(delivery.source())
+                && (isChecked() || need(state.progress.position(), delivery) != null)) {
             return Suspense.FULL;
         }
         state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs(), account);
