@@ -68,6 +68,62 @@ Another model that wrote none of the code read each changed or deleted line of t
 | [The week's model](a-week-in-any-order.md) | **Narrowed.** No dividend is within 2% of any earlier one, of any stock, and an account of cash alone gets a position of 0. Both step round known issues. Each shape in `KnownFailure` has a week that must fail |
 | [The venue's model](any-venue.md) | **Narrowed** by a wait of 2 s and an allowance of 1% of accounts, which excuse false flags and no wrong figure. What it leaves out are known issues |
 
+## The last fixes, by the second checker
+
+It read each changed or deleted line. Unless a row says so, it ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `SilenceTest` | **It asserts less, by a new rule.** Its deaf venue now answers a ResendRequest. One that answers nothing was quiet when idle, and now flags every account. FIX requires the answer, and the flag is asserted |
+| `Author`, in the week's model | **Narrowed.** In the manual's order, cash after a dividend states its `purpose`, so a false flag on cash that does not is no longer a failure. That is an open bug. Shuffled weeks still leave it out. A merger's terms are as the manual asks |
+| `AnyOrderTest` | Stricter. `KnownFailure` is gone, and no shape is excused |
+| `ActionOrderTest`, `MayBeStatedTest` | Three cases that asserted silence now assert a flag. Each keeps a neighbour that must stay quiet, but for the merger at equal marks |
+| `MayBeStatedTest`'s case of a bust's charges | Replaced by the stricter `BustedChargesTest`, which asserts the equity, the flag and the breaks of four statements |
+| `BookerTest` | Stricter: three restarts must end with no flag. Each case has its own source |
+| `AnyVenueTest`, `VenueRun` | The two old kinds of venue are as they were, beside a third |
+| `ForkFilesIT` | It now requires a wait and an attestation where old copies used to serve unasked. Every old assertion stands |
+| `ScopeTest` | A token with no source can no longer be issued. That refusal is asserted, and so is that of closing another's source |
+| `SteppedClocksTest` | Only additions. It was changed for a fix that was undone |
+| `DayIT`, `DropCopyIT`, `DarkDropCopyIT`, `DropCopyTest` | Their tokens name `*`, which allows what none did |
+| `BrokerExportsTest`, `UnclearFilesTest`, `UnclearTermsTest`, `OriginalsTest`, `RareWeeksTest`, `RefusalsTest`, `ReportReaderTest`, `PlainFillsTest`, the clusters of tests | New arguments, or more cases |
+| The script of two reshards | Rightly changed: the manual requires the attestation that it left out |
+| The script of busts across splits | After the fix it could not run, as it knew no 422. With that allowed, no read of 81 failed, and the busts were refused by name |
+
+### Bugs that were judged to be none
+
+All three stand.
+
+| Case | The promise |
+|---|---|
+| [A node that is catching up refuses a scraper](bugs/catching-up-refuses-a-scraper.md) | "A node that is catching up refuses issued tokens with 503" |
+| [A fill between two exports](bugs/no-sign-in-the-back-office.md) | Each answer is right for its own tag, and nothing is promised of two. Over HTTP there is no way to give both one cut-off |
+| [A firm-wide input that is not acknowledged](bugs/what-a-site-has-not-heard.md) | Only a saved input must show, and each answer equals its own journal's prefix |
+
+### Bugs that were judged to have no fix
+
+The argument holds where one of its two worlds is an ordinary day, and no default can tell them apart:
+
+- [The back office's six](bugs/no-sign-in-the-back-office.md), [a load in several calls, and a delayed request](bugs/what-the-edge-cannot-know.md), and [an old row that only changes terms](bugs/old-terms-come-back.md).
+- [The drop copy's five](bugs/what-a-drop-copy-cannot-show.md). A session's hours, or its list of accounts, would narrow two, but those are new settings. "Only the accounts concerned are flagged" is not kept for a gap.
+- [A small misprint](bugs/small-misprint-trusted.md), [a quiet bond](bugs/dropped-symbol-stays-fresh.md), [a skipped tick](bugs/what-a-site-has-not-heard.md), and [what version 4 did not keep](bugs/what-version-4-did-not-keep.md).
+- [An old copy on a new machine](bugs/unmarked-copies-lose-fills.md) and [the waits with two sites](bugs/waits-with-two-sites-running.md). The wait after both restart is shown only by argument, and only with an attestation.
+- [Three clocks that go back](bugs/three-clocks-stepped-back.md), where a real attempt failed.
+
+These have **a fix left to try**:
+
+| Bug | The fix | Why the argument falls short |
+|---|---|---|
+| [A time that wrong clocks skipped](bugs/time-skipped-by-wrong-clocks.md) | Refuse a time that the journal passes twice, and count steps back in snapshots | Two wrong clocks are no ordinary day, so a refusal costs none |
+| [A copy undoes a correction](bugs/second-feed-undoes-correction.md) | Flag until the next tick, if an image after a restart changes a price of equal time | Neither world is an ordinary day |
+| [A number that is used again just after an upgrade](bugs/shard-lacks-others-numbers.md) | Flag answers until the other shards' numbers have been copied | The flag would end by itself, once for each upgrade |
+| [An option with no expiry](bugs/option-without-expiry.md), [index options with no roots](bugs/two-roots-settle-alike.md), [a premium that counts twice](bugs/premium-counted-twice.md) | Require the term that is missing, with a step for upgrading | They show what it would break, and not that it can't be done |
+| [A price by hand](hand-prices.md) | Mark it stale | The promise is "at most 250 ms old, or is refused, or is marked stale". A note is none of those. The cost is a flag all day |
+| [Unmarked legs after a failover](bugs/failover-inside-spread.md), [part of an opening sent again](bugs/duplicate-positions-raise-false-flag.md) | Keep what each page names | Their reason is room, and a fix may cost that |
+| A long HTTP call on slow nodes | Count its 4 s from the last progress | It has no argument |
+
+One fix is **weaker than a promise**. Release 0.4.0 said that a fill's time is no part of its content, and that a copy "at any later time" is a `duplicate`. One that is dated anew,
+[over five minutes later](bugs/numbers-restart-within-an-hour.md), is now a `conflict` and flags its account. It still counts once.
+
 ## The testers' checker
 
 The checker of recorded histories had 13 changes for this release. Eleven leave it as strict or stricter, by a reading of each; its author's run of 31 spoiled records notices all.
@@ -75,6 +131,12 @@ Two accept more, and both follow from one gap for each session that flags every 
 
 - A session's gap passes if either of its two old causes is due, and the node is no longer named.
 - Another source's gap on an account is no longer a fault. So it can't check "only the accounts concerned are flagged" for gaps.
+
+Three later changes were read in its code:
+
+- A copy of a saved input of a closed source must flag nobody within 260,000 positions, which is stricter. An older copy may flag, so **the checker excuses a false flag** there.
+- A split goes before a dividend of the same instant. That is one fixed order, as before, but no promise states it.
+- A conflicting repeat whose copy comes after its source's close may also show as a rejected report. That excuses one more reason, for that number only, and no figure.
 
 ## Faults that were judged to be none
 
