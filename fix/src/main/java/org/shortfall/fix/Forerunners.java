@@ -2,10 +2,12 @@ package org.shortfall.fix;
 
 import static java.util.Comparator.comparingInt;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
@@ -49,6 +51,9 @@ final class Forerunners {
 
     /** A resent report has shown whose numbering it goes on with, though that may not be the basis's. */
     private boolean isProved;
+
+    /** Those whose Logon had a number under which a report has come. */
+    private final Set<Long> reused = new HashSet<>();
 
     /** {@code earlier} is oldest first. */
     Forerunners(List<Earlier> earlier, int logonNumber, boolean reset) {
@@ -104,15 +109,24 @@ final class Forerunners {
         }
     }
 
-    /** Whether a later connection logged on with a number that this one had used. */
+    /**
+     * Whether one of its numbers has been used again: its Logon's by a report, or any by a later connection. Shards may list
+     * connections in the wrong order, so a lower number alone shows nothing.
+     */
     private boolean isRenumberedSince(Earlier one) {
         return one.isOpen()
-                && earlier.subList(earlier.indexOf(one) + 1, earlier.size()).stream()
-                        .anyMatch(later -> later.logonNumber != 0 && later.logonNumber < one.bookmark.next());
+                && (reused.contains(one.connection)
+                        || earlier.subList(earlier.indexOf(one) + 1, earlier.size()).stream()
+                                .anyMatch(later -> later.logonNumber != 0
+                                        && later.logonNumber < one.bookmark.next()
+                                        && one.logonNumber < later.bookmark.next()));
     }
 
     /** A report has been resent. It may show that the numbering is that of another connection than was thought. */
     void onResent(Landmark report) {
+        earlier.stream()
+                .filter(each -> each.logonNumber == report.number())
+                .forEach(each -> reused.add(each.connection));
         isProved |= earlier.stream().anyMatch(each -> each.bookmark.landmark().equals(report));
         takeUp(each -> each.bookmark.landmark().equals(report));
     }

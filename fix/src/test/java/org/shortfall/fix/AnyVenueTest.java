@@ -52,10 +52,19 @@ class AnyVenueTest {
 
     /** A reset before any report was saved, and a store that was lost during an absence. */
     @ParameterizedTest
-    @ValueSource(longs = {671, 2803})
+    @ValueSource(longs = {671, 2803, 5544, 8134})
     void seedsThatOnceLostAFillWithNoFlag(long seed) {
         try (VenueRun run = new VenueRun(seed, Conduct.RECKLESS)) {
             assertThat(run.play()).isZero();
+        }
+    }
+
+    /** The shards list its connections in different orders. */
+    @ParameterizedTest
+    @ValueSource(longs = {1348, 3262, 7499})
+    void seedsThatOnceFlaggedAWellBehavedVenue(long seed) {
+        try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED)) {
+            assertThat(run.play()).isEqualTo(4);
         }
     }
 

@@ -167,7 +167,8 @@ final class VenueRun implements AutoCloseable {
                 }
             }
             case 1 -> {
-                if (isSettled || hasSavedReport()) {
+                // A new day's first reports can be told from failed Logons only once they have come.
+                if (isSettled || (hasSavedReport() && !(isLogoutOfOldNumbering && venue.isLoggedOn()))) {
                     venue.loseStore();
                 }
             }
