@@ -21,6 +21,11 @@ The cluster has no sign of these, and the manual says so.
 - Reports that are destroyed before any is saved to check the numbering by.
 - A venue that keeps nothing is checked only after its next report, and one that has answered no probe only at the end.
 
+That was too much: some of those cases do leave a sign. So each seed is played a third time, by a *reckless* venue, and the first two plays are unchanged. It resets with no Logout
+before any report is saved, loses its store while it is away, and is checked whether or not it has answered a probe. It still never discards what it made after a Logout, nor loses
+its store before a numbering's first reports have come. Those are gap-filled just as failed Logons are. Its first form did that in seeds 6788 and 7831, which failed, and was narrowed.
+It found `lost-store-taken-for-new-day` and `reset-before-any-report`.
+
 A well-behaved venue may be flagged if a Logon began a new numbering, no shard heard more of it, and the next Logon was past the old numbers. That is just like two new numberings.
 The test allows that for at most 1% of accounts. For the same reason, a Logon that brings a new numbering's first reports is given 2 s before the next fault.
 
@@ -29,7 +34,7 @@ The test allows that for at most 1% of accounts. For the same reason, a Logon th
 The first 100 seeds failed 8 times in 200 plays. The finds are in bugs/: `correction-back-is-a-repeat`, `gap-fill-forgotten-at-next-logon`, `old-numbering-taken-for-todays` and `lost-numbering-taken-up`.
 
 Seeds 0 to 9,999, both venues, took 174 s on five threads of a busy machine, with `VenueRun` called from a small driver. No play had a wrong figure without a flag. One of the 20,000 failed:
-in seed 5995 a well-behaved venue is flagged `reset-V`. A Logon on a connection that was already dead waited behind another, and was accepted after the venue had gone on elsewhere. That is open.
+in seed 5995 a well-behaved venue is flagged `reset-V`. A Logon on a connection that was already dead waited behind another, and was accepted after the venue had gone on elsewhere. That is [mended](bugs/waiting-logon-is-unknown.md).
 
 ## Planted bugs
 
