@@ -7,3 +7,4 @@
 - **Test:** `MayBeStatedTest.cashOfADividendsAmountIsFlaggedWhicheverComesFirst`, `aStatedPurposeDecidesWhateverTheAmount` and `onePaymentMayBeOfSeveralDividends`.
 - **Cost:** A new optional field. A sender that leaves it out has more of its deposits flagged than before.
 - **Left:** A payment that is the lesser part of cash with no purpose: [no sign](no-sign-in-the-back-office.md).
+- **Then:** A tester of the fix (a model) loaded unsigned amounts whose Purpose column said Withdrawal, and they were added. Such a row is refused: `CashPurposeTest`.

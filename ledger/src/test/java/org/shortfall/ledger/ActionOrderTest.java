@@ -490,6 +490,21 @@ class ActionOrderTest {
     }
 
     @Test
+    void copiesOfWhatWasWithdrawnAreRefused() {
+        OptionAdjustment terms =
+                new OptionAdjustment("CALL", null, price("60"), null, null, 200 * SECOND, 100 * SECOND);
+        desk.rig.apply(call("CALL", "90", "10"), split(1, 3, 2, 200, 100), terms, split(2, 2, 3, 200, 100));
+        restart(desk);
+
+        assertThat(desk.send(terms)).isEqualTo(REFUSED);
+        assertThat(desk.send(new Split("other", 1, "X", 3, 2, 200 * SECOND, 100 * SECOND)))
+                .isEqualTo(REFUSED);
+        assertThat(desk.send(new Split("other", 2, "X", 2, 3, 200 * SECOND, 100 * SECOND)))
+                .isEqualTo(REFUSED);
+        assertThat(desk.rig.apply(split(3, 3, 2, 200, 100), terms).outcomes()).containsOnly(SAVED);
+    }
+
+    @Test
     void oneThatHasTakenEffectIsNot() {
         desk.send(split(1, 2, 3, 50, 100));
 

@@ -102,7 +102,7 @@ final class Inputs {
     /** The shard dates one that has neither a time nor a date, as only it can tell a wire from an opening balance. */
     static CashMovement cash(Fields row) {
         long timeNs = row.timeNsOrNow("time");
-        return new CashMovement(
+        CashMovement cash = new CashMovement(
                 row.name("source"),
                 row.whole("sequence"),
                 row.name("account"),
@@ -110,6 +110,15 @@ final class Inputs {
                 row.name("currency", Instrument.BASE_CURRENCY),
                 row.has("time") || row.earliestNs() != 0 ? timeNs : 0,
                 stated(row, "purpose", column -> row.choice(column, CashMovement.Purpose.values())));
+        // A file of unsigned amounts may mean this column as their side.
+        boolean isPaidOut =
+                cash.purpose() == CashMovement.Purpose.WITHDRAWAL || cash.purpose() == CashMovement.Purpose.FEE;
+        if (isPaidOut && cash.amount().signum() > 0 && !row.has(Directions.COLUMN)) {
+            throw new InvalidInputException(
+                    "purpose '%s' does not set the sign: give the amount a minus, or for a refund the side credit"
+                            .formatted(row.name("purpose")));
+        }
+        return cash;
     }
 
     static Tick tick(Fields row) {

@@ -152,6 +152,8 @@ public final class OptionAdjuster {
         List<Conversion> earlier = state.adjustments.of(option).conversions();
         if (state.adjustments.isSettled(option)) {
             return name + " has been settled";
+        } else if (isForWithdrawnSplit(stockOf(option), adjustment.effectiveNs())) {
+            return "the split of %s at that time has been withdrawn".formatted(names.name(stockOf(option)));
         } else if (isOvertaken(option, adjustment)) {
             return "a later split or adjustment of %s, at %s, has taken effect"
                     .formatted(name, Times.toInstant(earlier.getLast().effectiveNs()));
@@ -185,6 +187,13 @@ public final class OptionAdjuster {
         return rival == Names.UNKNOWN || stockOf(rival) == stockOf(option)
                 ? null
                 : "the new symbol of %s is a name of the instrument %s".formatted(name, names.name(rival));
+    }
+
+    private boolean isForWithdrawnSplit(int stock, long effectiveNs) {
+        SplitCalendar.OfStock standing = state.calendar.of(stock);
+        return state.calendar.withdrawnOf(stock).anyMatch(split -> split.effectiveNs() == effectiveNs)
+                && Stream.concat(standing.inEffect().stream(), standing.toCome().stream())
+                        .noneMatch(split -> split.effectiveNs() == effectiveNs);
     }
 
     /** Why it is not plain which action the row is for, or null. */

@@ -186,6 +186,11 @@ public final class SplitCalendar implements Section {
                 .orElse(List.of());
     }
 
+    /** The stock's withdrawn splits, and their withdrawals. */
+    Stream<Split> withdrawnOf(int stock) {
+        return withdrawn.stream().filter(split -> names.id(split.instrument()) == stock);
+    }
+
     private void removeToCome(Split split) {
         List<Split> more = siblingsOf(split).toCome;
         Invariants.check(toCome.remove(split), "a split takes effect once");

@@ -240,6 +240,13 @@ public final class Splits {
         if (state.arrivals.hasMergedSince(stock, split.effectiveNs())) {
             return afterMerger(split);
         }
+        if (calendar.withdrawnOf(stock)
+                .anyMatch(other -> !other.source().equals(split.source())
+                        && Dividends.areOfOneDay(other.effectiveNs(), split.effectiveNs())
+                        && hasRatio(other, split.newShares(), split.oldShares()))) {
+            return "this looks like a copy of a withdrawn split of %s, or of its withdrawal. If it is true, send it under that one's source"
+                    .formatted(name);
+        }
         Split twin = state.versions.has(RuleChange.NEAR_TWINS) ? twinOf(split, others, false) : null;
         if (twin != null) {
             return "%s already splits by that ratio at %s, by %s %d. If that one is wrong, undo it with the opposite ratio first"
