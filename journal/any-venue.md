@@ -36,6 +36,9 @@ The first 100 seeds failed 8 times in 200 plays. The finds are in bugs/: `correc
 Seeds 0 to 9,999, both venues, took 174 s on five threads of a busy machine, with `VenueRun` called from a small driver. No play had a wrong figure without a flag. One of the 20,000 failed:
 in seed 5995 a well-behaved venue is flagged `reset-V`. A Logon on a connection that was already dead waited behind another, and was accepted after the venue had gone on elsewhere. That is [mended](bugs/waiting-logon-is-unknown.md).
 
+With the reckless venue, a first run of 10,000 seeds failed 7 plays of 30,000: three false flags from a new rule, two lost fills, and the two above that leave no sign.
+With those dealt with, `-Dvenue.seeds=10000` passed, in 682 s on four cores of a busy machine.
+
 ## Planted bugs
 
 Each was run for 300 seeds, as in the build.
