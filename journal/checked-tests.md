@@ -80,7 +80,7 @@ It read each changed or deleted line. Unless a row says so, it ran nothing.
 | `ActionOrderTest`, `MayBeStatedTest` | Three cases that asserted silence now assert a flag. Each keeps a neighbour that must stay quiet, but for the merger at equal marks |
 | `MayBeStatedTest`'s case of a bust's charges | Replaced by the stricter `BustedChargesTest`, which asserts the equity, the flag and the breaks of four statements |
 | `BookerTest` | Stricter: three restarts must end with no flag. Each case has its own source |
-| `AnyVenueTest`, `VenueRun` | The two old kinds of venue are as they were, beside a third |
+| `AnyVenueTest`, `VenueRun` | The two old kinds of venue are as they were. **A third was narrowed after seeds 6788 and 7831 failed**: it no longer loses its store before a new numbering's first reports have come. That case is still open, as [its page](any-venue.md) says |
 | `ForkFilesIT` | It now requires a wait and an attestation where old copies used to serve unasked. Every old assertion stands |
 | `ScopeTest` | A token with no source can no longer be issued. That refusal is asserted, and so is that of closing another's source |
 | `SteppedClocksTest` | Only additions. It was changed for a fix that was undone |
@@ -107,6 +107,7 @@ The argument holds where one of its two worlds is an ordinary day, and no defaul
 - [The drop copy's five](bugs/what-a-drop-copy-cannot-show.md). A session's hours, or its list of accounts, would narrow two, but those are new settings. "Only the accounts concerned are flagged" is not kept for a gap.
 - [A small misprint](bugs/small-misprint-trusted.md), [a quiet bond](bugs/dropped-symbol-stays-fresh.md), [a skipped tick](bugs/what-a-site-has-not-heard.md), and [what version 4 did not keep](bugs/what-version-4-did-not-keep.md).
 - [An old copy on a new machine](bugs/unmarked-copies-lose-fills.md) and [the waits with two sites](bugs/waits-with-two-sites-running.md). The wait after both restart is shown only by argument, and only with an attestation.
+- [A revoked `admin.token` at a lone node, a token in a link, and a spent reserve](bugs/open-faults-of-credentials-and-room.md). The link has no test.
 - [Three clocks that go back](bugs/three-clocks-stepped-back.md), where a real attempt failed.
 
 These have **a fix left to try**:
@@ -119,6 +120,7 @@ These have **a fix left to try**:
 | [An option with no expiry](bugs/option-without-expiry.md), [index options with no roots](bugs/two-roots-settle-alike.md), [a premium that counts twice](bugs/premium-counted-twice.md) | Require the term that is missing, with a step for upgrading | They show what it would break, and not that it can't be done |
 | [A price by hand](hand-prices.md) | Mark it stale | The promise is "at most 250 ms old, or is refused, or is marked stale". A note is none of those. The cost is a flag all day |
 | [Unmarked legs after a failover](bugs/failover-inside-spread.md), [part of an opening sent again](bugs/duplicate-positions-raise-false-flag.md) | Keep what each page names | Their reason is room, and a fix may cost that |
+| [Crafted identities](bugs/open-faults-of-credentials-and-room.md), and [one sender's books](bugs/one-sender-fills-names-or-suspense.md) | A replicated secret for the hash, and a quota | Both pages name the fix, and give its cost |
 | A long HTTP call on slow nodes | Count its 4 s from the last progress | It has no argument |
 
 One fix is **weaker than a promise**. Release 0.4.0 said that a fill's time is no part of its content, and that a copy "at any later time" is a `duplicate`. One that is dated anew,
