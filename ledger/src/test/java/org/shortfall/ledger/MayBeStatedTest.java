@@ -44,6 +44,7 @@ import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
@@ -237,6 +238,35 @@ class MayBeStatedTest {
         desk.restart();
         desk.send(isOpened ? new OpeningPosition("A", "", "Y", 10) : FILL);
 
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DIVIDEND, 70", "DIVIDEND, 1100", ", 70"})
+    void otherCashDoesNotHideThePaymentFromALateTrade(Purpose purpose, int others) {
+        desk.rig.apply(
+                new Dividend("d", 1, "Y", ONE, 28 * HOUR),
+                new CashMovement("bank", 1, "A", BigDecimal.TEN, "USD", 30 * HOUR, purpose));
+        for (int other = 0; other < others; other++) {
+            desk.send(cash(2 + other, -1, "USD", 31 * HOUR));
+        }
+        desk.restart();
+        assertThat(causes("A")).isEmpty();
+        desk.send(FILL);
+
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
+    @Test
+    void aForeignOpeningBalanceIsNoPaymentOfALaterDividend() {
+        desk.rig.apply(
+                Inputs.instrument("E", Kind.STOCK, 50, Rates.DEFAULT, "EUR", "main"),
+                new OpeningPosition("A", "", "E", 100),
+                new Dividend("d", 1, "E", ONE, 20 * HOUR));
+        desk.send(cash(1, 90, "EUR", 0));
+        assertThat(causes("A")).isEmpty();
+
+        desk.send(cash(2, 90, "EUR", 30 * HOUR));
         assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
     }
 

@@ -319,11 +319,10 @@ public final class Bookings {
         int currency = instruments.currencyId(cash.currency());
         Invariants.check(instruments.isCurrency(currency), "cash is booked only in a currency");
         effects.cash(account, currency, cash.amount());
-        long timeNs = timeOf(cash);
-        CashMovement.Purpose purpose = payments.kept(cash.purpose());
-        postings.add(posting.apply(
-                new Paid(account, currency, cash.amount(), undated.postedNs(account, cash, timeNs), purpose)));
-        payments.moved(new Paid(account, currency, cash.amount(), timeNs, purpose));
+        long postedNs = undated.postedNs(account, cash, timeOf(cash));
+        Paid paid = new Paid(account, currency, cash.amount(), postedNs, payments.kept(cash.purpose()));
+        postings.add(posting.apply(paid));
+        payments.moved(paid);
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
         undated.moved(account, currency, cash.timeNs() != 0);

@@ -105,6 +105,9 @@ public final class DatedPostings implements Section {
     /** What {@code latest} has of each account, oldest first. It is not stored, as it follows from that. */
     private final Map<Integer, Deque<Posting>> byAccount = new HashMap<>();
 
+    /** Those of {@code byAccount} whose purpose is a dividend. */
+    private final Map<Integer, Deque<Posting>> dividendsByAccount = new HashMap<>();
+
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
     private long forgottenUntilNs;
@@ -153,16 +156,28 @@ public final class DatedPostings implements Section {
             // the files.
             Posting oldest = latest.remove();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            byAccount.computeIfPresent(oldest.account(), (_, all) -> {
-                all.removeFirst();
-                return all.isEmpty() ? null : all;
-            });
+            indexesOf(oldest)
+                    .forEach(index -> index.computeIfPresent(oldest.account(), (_, all) -> {
+                        all.removeFirst();
+                        return all.isEmpty() ? null : all;
+                    }));
         }
     }
 
     private void keep(Posting posting) {
         latest.add(posting);
-        byAccount.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1)).add(posting);
+        indexesOf(posting)
+                .forEach(index -> index.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1))
+                        .add(posting));
+    }
+
+    private List<Map<Integer, Deque<Posting>>> indexesOf(Posting posting) {
+        return paysDividend(posting) ? List.of(byAccount, dividendsByAccount) : List.of(byAccount);
+    }
+
+    static boolean paysDividend(Posting posting) {
+        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
+                && paid.purpose == Purpose.DIVIDEND;
     }
 
     static Stream<Paid> cashOf(Posting posting) {
@@ -173,7 +188,15 @@ public final class DatedPostings implements Section {
 
     /** The account's postings that are kept, newest first. */
     Stream<Posting> of(int account) {
-        Deque<Posting> all = byAccount.get(account);
+        return newestFirst(byAccount.get(account));
+    }
+
+    /** Those of them whose purpose is a dividend. */
+    Stream<Posting> dividendsOf(int account) {
+        return newestFirst(dividendsByAccount.get(account));
+    }
+
+    private static Stream<Posting> newestFirst(@Nullable Deque<Posting> all) {
         return all == null ? Stream.empty() : all.reversed().stream();
     }
 

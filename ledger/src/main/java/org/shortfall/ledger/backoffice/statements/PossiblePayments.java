@@ -21,10 +21,10 @@ import org.shortfall.model.Reason;
  * holding and its amendments may come in any order, so each looks for the others. Cash of another stated purpose is never one.
  */
 public record PossiblePayments(Sections state, Effects effects) {
-    /** An account's input is compared with only so many of its latest postings of each kind. */
+    /** Cash is compared with only so many of its account's latest amendments. */
     private static final int MOST_TRIED = 64;
 
-    /** They are sought among so many, as most postings of a busy account are fees. */
+    /** Those, and cash with no purpose, are sought among so many postings, as most of a busy account's are fees. */
     private static final int MOST_SEARCHED = 1024;
 
     /** Earlier versions store none. */
@@ -109,7 +109,9 @@ public record PossiblePayments(Sections state, Effects effects) {
     }
 
     private List<Payment> paymentsOf(int account) {
-        return payments(latestOf(account)).limit(MOST_TRIED).toList();
+        Stream<Posting> others = latestOf(account).filter(posting -> !DatedPostings.paysDividend(posting));
+        return payments(Stream.concat(state.postings.dividendsOf(account), others))
+                .toList();
     }
 
     private Stream<Posting> latestOf(int account) {
