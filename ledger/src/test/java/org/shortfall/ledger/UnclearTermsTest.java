@@ -10,6 +10,8 @@ import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
 
 /** Terms that are sound by themselves, and doubtful beside those that the shard has. */
 class UnclearTermsTest {
@@ -160,6 +163,41 @@ class UnclearTermsTest {
         desk.tick("X", "69", 1);
 
         assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.SUSPECT_MARK);
+    }
+
+    @Test
+    void aRowWithAKindAndNoPriceMayGoBackToAnEarlierMargin() {
+        desk.send(terms("ES kind=future price=5000 multiplier=50 contract_margin=12000"));
+        desk.send(terms("ES kind=future contract_margin=11000"));
+
+        assertThat(desk.send(terms("ES kind=future contract_margin=12000"))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void anAccountsRowWithCashOfZeroMayGoBackToAnEarlierMultiplier() {
+        Input raised = new AccountChange("B", Method.RULES, BigDecimal.ZERO, 2 * Decimals.ONE);
+        desk.send(raised);
+        desk.send(new AccountChange("B", Method.RULES, BigDecimal.ZERO, Decimals.ONE));
+
+        assertThat(desk.send(raised)).isEqualTo(SAVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 1", "1, 2", "2, 2"})
+    void anOldFileDoesNotBringBackItsRatesAcrossSplits(int splitsBeforeTheChange, int splits) {
+        IntStream.range(0, splitsBeforeTheChange).forEach(this::split);
+        desk.send(terms("X long_rate=0.5"));
+        IntStream.range(splitsBeforeTheChange, splits).forEach(this::split);
+        restart(desk);
+
+        assertThat(desk.send(YESTERDAY)).isEqualTo(REFUSED);
+        assertThat(desk.send(terms("X long_rate=0.25"))).isEqualTo(SAVED);
+    }
+
+    private void split(int earlier) {
+        long timeNs = Duration.ofDays(30L * (earlier + 1)).toNanos();
+        assertThat(desk.send(new Split("actions", earlier + 1, "X", earlier + 2, 1, timeNs, timeNs + 1)))
+                .isEqualTo(SAVED);
     }
 
     @Test

@@ -51,16 +51,15 @@ public final class Definitions {
      */
     public Verdict account(Account account) {
         int id = state.names.accounts().intern(account.account());
-        boolean hasCash = account.cash().signum() != 0;
-        return account(id, account, hasCash && account.method() == state.accounts.methodOf(id), hasCash);
+        return account(id, account, account.cash().signum() != 0 && account.method() == state.accounts.methodOf(id));
     }
 
     public Verdict account(AccountChange change) {
         int id = state.names.accounts().intern(change.account());
-        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null, change.cash() != null);
+        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null);
     }
 
-    private Verdict account(int id, Account account, boolean statesCash, boolean hasCash) {
+    private Verdict account(int id, Account account, boolean statesCash) {
         if (!state.accounts.isDefined(id)) {
             state.openingCash.opened(id, account.cash());
         } else if (statesCash && !state.openingCash.agrees(id, account.cash())) {
@@ -73,7 +72,7 @@ public final class Definitions {
             state.replacedRates.change(
                     old,
                     new Account(old.account(), account.method(), old.cash(), multiplier),
-                    hasCash && state.openingCash.agrees(id, account.cash()));
+                    account.cash().signum() != 0 && state.openingCash.agrees(id, account.cash()));
         }
         Verdict verdict = state.accounts.define(id, account);
         if (isNew) {
@@ -97,7 +96,7 @@ public final class Definitions {
         }
         String underlying = terms.underlying();
         if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
-            return instrument(terms, sent.kind() != null);
+            return instrument(terms, sent.kind() != null && sent.price() != null);
         }
         // A new option takes some terms from its underlying, so the row itself must wait for that.
         names.intern(sent.instrument());
@@ -145,7 +144,7 @@ public final class Definitions {
             return Suspense.FULL;
         }
         if (old != null) {
-            state.replacedRates.change(id, instruments.given(id), given, isWhole);
+            state.replacedRates.change(id, instruments.given(id), given, sent.price(), isWhole);
         }
         admitFeed(given.feed());
         if (old != null && instruments.given(id).equals(given) && !suspense.holdsLike(given)) {

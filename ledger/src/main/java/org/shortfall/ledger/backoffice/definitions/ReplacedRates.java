@@ -1,9 +1,11 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.snapshot.RecentKeys;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Account;
@@ -37,37 +39,52 @@ public final class ReplacedRates {
     /**
      * Comes just before a defined instrument takes new terms, and throws if it must not.
      *
-     * @param isWhole whether the row defines the instrument, and does not only change some terms
+     * @param statedPrice the row's own opening price, which {@code given} lacks if the instrument has split
+     * @param isWhole whether the row states a kind and a price, and does not only change some terms
      */
-    void change(int id, Instrument old, Instrument given, boolean isWhole) {
+    void change(int id, Instrument old, Instrument given, long statedPrice, boolean isWhole) {
         if (applies() && !old.equals(given)) {
             String name = state.names.instruments().name(id);
-            change(rowOf(name, old), rowOf(name, given), isWhole, "kind");
+            Row row = rowOf(name, given);
+            change(rowOf(name, old), row, isWhole ? inEveryEra(id, row, statedPrice) : List.of(), "kind");
         }
     }
 
-    /** The same for an account, whose row is whole if it states the opening cash. Both have their multipliers. */
+    /** The row as it would have been remembered between any two splits. Its own price counts only before the first. */
+    private List<Row> inEveryEra(int id, Row row, long statedPrice) {
+        List<Row> forms = new ArrayList<>(List.of(row));
+        SplitHistory splits = state.adjustments.of(id).splits();
+        for (int era = 0; splits != null && era < splits.presentEra(); era++) {
+            Instrument then = splits.conversions().get(era).before();
+            forms.add(new Row(then.instrument(), Long.toString(era == 0 ? statedPrice : then.price()), row.terms));
+        }
+        return forms;
+    }
+
+    /** The same for an account, whose row is whole if it states an opening cash other than 0. Both have their multipliers. */
     void change(Account old, Account given, boolean isWhole) {
-        change(rowOf(old), rowOf(given), isWhole, "cash");
+        Row row = rowOf(given);
+        change(rowOf(old), row, isWhole ? List.of(row) : List.of(), "cash");
     }
 
     boolean applies() {
         return state.versions.has(RuleChange.REPLACED_RATES_STAY_REPLACED);
     }
 
-    private void change(Row old, Row given, boolean isWhole, String makesWhole) {
+    /** @param forms those by which an old row would be known. None if it only changes terms */
+    private void change(Row old, Row given, List<Row> forms, String makesWhole) {
         List<String> changed = given.terms.keySet().stream()
                 .filter(column -> !Objects.equals(old.terms.get(column), given.terms.get(column)))
                 .toList();
-        for (String column : isWhole && !state.propagation.isTaking() ? changed : List.<String>of()) {
-            if (rows.has(given.key(column))) {
+        for (String column : state.propagation.isTaking() ? List.<String>of() : changed) {
+            long replacedNs = forms.stream()
+                    .mapToLong(form -> rows.timeNs(form.key(column)))
+                    .max()
+                    .orElse(RecentKeys.ABSENT);
+            if (replacedNs != RecentKeys.ABSENT) {
                 throw new InvalidInputException(
                         "this row's terms for %s were replaced at %s, so it looks like an old file's. To go back to its %s, send that with no %s"
-                                .formatted(
-                                        given.name,
-                                        Times.toInstant(rows.timeNs(given.key(column))),
-                                        column,
-                                        makesWhole));
+                                .formatted(given.name, Times.toInstant(replacedNs), column, makesWhole));
             }
         }
         changed.forEach(column -> rows.put(old.key(column), state.calendar.bodyNs()));
