@@ -190,6 +190,37 @@ class ForkFilesIT {
     }
 
     @Test
+    void aParentStartsAgainThroughTwoForks() throws Exception {
+        System.clearProperty(SNAPSHOT_EVERY);
+        PARENT.forEach(this::stop);
+        PARENT.forEach(this::start);
+        awaitReady(PARENT);
+        // With so many, the first fork's snapshot is still being written when a replay comes to the second.
+        cluster.load(
+                "accounts",
+                IntStream.range(ACCOUNTS, 20_000)
+                        .mapToObj(i -> "A" + i + ",100")
+                        .collect(Collectors.joining("\n", "account,cash\n", "")));
+        for (int shards = 2; shards <= 3; shards++) {
+            List<String> running = nodes.keySet().stream().sorted().toList();
+            running.forEach(this::stop);
+            cluster.output("reshard", "--shards", shards);
+            running.forEach(this::start);
+            List.of("a" + shards, "b" + shards, "c" + shards).forEach(this::start);
+            awaitReady(List.copyOf(nodes.keySet()));
+        }
+        for (String node : PARENT) {
+            Shell.await("the end of its fork's files", () -> cluster.data(node).resolve("fork").toFile().list().length == 0);
+        }
+
+        PARENT.forEach(this::stop);
+        PARENT.forEach(this::start);
+
+        awaitReady(PARENT);
+        assertThat(cluster.exported("a")).hasSize(20_000);
+    }
+
+    @Test
     void aNewShardBeginsWhileASiteIsDark() throws Exception {
         reshardWhileStopped();
         PARENT.forEach(this::start);

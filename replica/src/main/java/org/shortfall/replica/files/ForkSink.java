@@ -1,5 +1,7 @@
 package org.shortfall.replica.files;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.Optional;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
@@ -17,9 +19,14 @@ final class ForkSink implements SnapshotSink {
     private final FillIndex fillIndex;
     private final Stages stages;
     private final Runnable done;
+
+    /** The sink that has the folder. A replay can reach the next fork while this one's snapshot is being written. */
+    private final AtomicReference<@Nullable ForkSink> owner;
+
     private Optional<SnapshotWriter> file = Optional.empty();
 
-    ForkSink(ForkFiles files, int version, FillIndex fillIndex, Stages stages, Runnable done) {
+    ForkSink(ForkFiles files, int version, FillIndex fillIndex, Stages stages, AtomicReference<@Nullable ForkSink> owner, Runnable done) {
+        this.owner = owner;
         this.files = files;
         this.version = version;
         this.fillIndex = fillIndex;
@@ -35,10 +42,16 @@ final class ForkSink implements SnapshotSink {
     public void begin(Tag tag) {
         fillIndex.whenDurable(() -> {
             if (files.version() < version) {
+                Optional.ofNullable(owner.getAndSet(this)).ifPresent(ForkSink::abandon);
                 files.begin();
                 file = Optional.of(files.writeSnapshot(version, tag.position()));
             }
         });
+    }
+
+    private void abandon() {
+        file.ifPresent(SnapshotWriter::close);
+        file = Optional.empty();
     }
 
     @Override
@@ -64,6 +77,7 @@ final class ForkSink implements SnapshotSink {
                     out.publish();
                 }
             });
+            file = Optional.empty();
             done.run();
         });
     }
