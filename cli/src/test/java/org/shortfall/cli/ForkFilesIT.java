@@ -1,11 +1,13 @@
 package org.shortfall.cli;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +36,7 @@ class ForkFilesIT {
     @TempDir
     Path scratch;
 
-    private final Map<String, Node> nodes = new HashMap<>();
+    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private UpCluster cluster;
 
     @BeforeEach
@@ -202,11 +204,13 @@ class ForkFilesIT {
                         .mapToObj(i -> "A" + i + ",100")
                         .collect(Collectors.joining("\n", "account,cash\n", "")));
         for (int shards = 2; shards <= 3; shards++) {
-            List<String> running = nodes.keySet().stream().sorted().toList();
-            running.forEach(this::stop);
             cluster.output("reshard", "--shards", shards);
-            running.forEach(this::start);
-            List.of("a" + shards, "b" + shards, "c" + shards).forEach(this::start);
+            // A child's start waits for the fork, and that for all three.
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (String node : List.of("a" + shards, "b" + shards, "c" + shards)) {
+                    threads.execute(() -> start(node));
+                }
+            }
             awaitReady(List.copyOf(nodes.keySet()));
         }
         for (String node : PARENT) {

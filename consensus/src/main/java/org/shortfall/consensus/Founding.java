@@ -37,14 +37,10 @@ public final class Founding {
         askedAtNs = nowNs;
         var _ = askParent
                 .apply(records)
-                .whenCompleteAsync(
-                        (isToBegin, failure) -> {
-                            isAsking = false;
-                            if (failure == null) {
-                                onAnswer(isToBegin);
-                            }
-                        },
-                        sequencerThread);
+                .whenComplete((isToBegin, failure) -> sequencerThread.execute(() -> {
+ isAsking = false;
+ if (failure == null) { onAnswer(isToBegin); }
+}));
     }
 
     private void onAnswer(boolean isToBegin) {

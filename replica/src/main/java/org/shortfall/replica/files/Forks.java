@@ -169,12 +169,8 @@ public final class Forks {
             lastTryNs = nowNs;
             Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
             var _ = nextTable(fork, ledger)
-                    .thenAcceptAsync(
-                            next -> next.ifPresentOrElse(
-                                    table -> submissions.add(
-                                            table.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), lastReviewNs),
-                                    ended),
-                            stages.sequencer());
+                    .thenAccept(next -> stages.sequencer().execute(() -> next.ifPresentOrElse(
+ table -> submissions.add(table.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), lastReviewNs), ended)));
         }
     }
 
@@ -236,7 +232,7 @@ public final class Forks {
                         .handle((status, failure) -> failure == null ? Stage.of(status) : Stage.SILENT))
                 .toList();
         return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> asked.stream().map(CompletableFuture::join).toList());
+                .thenApply(_ -> asked.stream().map(CompletableFuture::resultNow).toList());
     }
 
     public void list(Query.ForkFiles query, Reply<Object> reply) {
