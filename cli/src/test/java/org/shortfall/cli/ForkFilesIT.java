@@ -1,13 +1,11 @@
 package org.shortfall.cli;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +34,7 @@ class ForkFilesIT {
     @TempDir
     Path scratch;
 
-    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Node> nodes = new HashMap<>();
     private UpCluster cluster;
 
     @BeforeEach
@@ -189,39 +187,6 @@ class ForkFilesIT {
         attest("a2", "c2");
         awaitReady(both);
         assertThat(cluster.exported("a")).hasSize(ACCOUNTS).allMatch(row -> row.contains(",100.00,"));
-    }
-
-    @Test
-    void aParentStartsAgainThroughTwoForks() throws Exception {
-        System.clearProperty(SNAPSHOT_EVERY);
-        PARENT.forEach(this::stop);
-        PARENT.forEach(this::start);
-        awaitReady(PARENT);
-        // With so many, the first fork's snapshot is still being written when a replay comes to the second.
-        cluster.load(
-                "accounts",
-                IntStream.range(ACCOUNTS, 20_000)
-                        .mapToObj(i -> "A" + i + ",100")
-                        .collect(Collectors.joining("\n", "account,cash\n", "")));
-        for (int shards = 2; shards <= 3; shards++) {
-            cluster.output("reshard", "--shards", shards);
-            // A child's start waits for the fork, and that for all three.
-            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-                for (String node : List.of("a" + shards, "b" + shards, "c" + shards)) {
-                    threads.execute(() -> start(node));
-                }
-            }
-            awaitReady(List.copyOf(nodes.keySet()));
-        }
-        for (String node : PARENT) {
-            Shell.await("the end of its fork's files", () -> cluster.data(node).resolve("fork").toFile().list().length == 0);
-        }
-
-        PARENT.forEach(this::stop);
-        PARENT.forEach(this::start);
-
-        awaitReady(PARENT);
-        assertThat(cluster.exported("a")).hasSize(20_000);
     }
 
     @Test

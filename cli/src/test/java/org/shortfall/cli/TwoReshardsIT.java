@@ -1,0 +1,49 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TwoReshardsIT {
+    /** With so many, the first fork's snapshot is still being written when a replay comes to the second. */
+    private static final int ACCOUNTS = 20_000;
+
+    @Test
+    void aParentStartsAgainThroughBothForks(@TempDir Path scratch) throws Exception {
+        try (UpCluster cluster = new UpCluster(scratch, 1)) {
+            cluster.up();
+            cluster.load(
+                    "accounts",
+                    IntStream.range(0, ACCOUNTS)
+                            .mapToObj(i -> "A" + i + ",100")
+                            .collect(Collectors.joining("\n", "account,cash\n", "")));
+            for (int shards : new int[] {2, 3}) {
+                Shell.await(
+                        "every node, which a reshard needs",
+                        () -> cluster.run("reshard", "--shards", shards),
+                        result -> result.exitCode() == 0);
+                cluster.up();
+            }
+            for (String site : UpCluster.SITES) {
+                Shell.await("the end of the fork's files", () -> {
+                    try (Stream<Path> files = Files.list(cluster.data(site + 1).resolve("fork"))) {
+                        return files.findAny().isEmpty();
+                    }
+                });
+            }
+            for (String site : UpCluster.SITES) {
+                cluster.kill(site + 1);
+            }
+
+            cluster.up();
+
+            assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+        }
+    }
+}
