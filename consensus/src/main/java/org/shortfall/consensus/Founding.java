@@ -38,9 +38,11 @@ public final class Founding {
         var _ = askParent
                 .apply(records)
                 .whenComplete((isToBegin, failure) -> sequencerThread.execute(() -> {
- isAsking = false;
- if (failure == null) { onAnswer(isToBegin); }
-}));
+                    isAsking = false;
+                    if (failure == null) {
+                        onAnswer(isToBegin);
+                    }
+                }));
     }
 
     private void onAnswer(boolean isToBegin) {

@@ -1042,6 +1042,15 @@ class BookerTest {
         assertHolds("ACME 57");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "|12=5|13=3"})
+    void equalSpreadsAtTwoVenuesAreTwoTrades(String commission) {
+        book(summary("17=S1|37=O" + commission));
+        restart(sessionOf("other", null));
+        book(summary("17=S2|37=O" + commission));
+        assertHolds("ACME 20", "BETA -20");
+    }
+
     @Test
     void aFileUnderAnotherSourceIsComparedWithATradesOtherNames() {
         restart(sessionOf("other", null));

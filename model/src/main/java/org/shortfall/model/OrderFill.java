@@ -23,6 +23,19 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** Begins an alias that only helps to find a leg. If several legs are given the same one, the first keeps it. */
     public static final String HINT = "hint of ";
 
+    /** Follow a sort of charge, in the names that note which form of an order's spreads has it booked. */
+    public static final String IN_LEGS = " in legs of ";
+
+    public static final String IN_SUMMARIES = " in summaries of ";
+
+    /** Whether a name is made of an order's id or a trade's figures, so that two venues' trades can share it. */
+    public static boolean isMadeUp(String execId) {
+        return execId.startsWith(FIRST_FILL)
+                || execId.startsWith(HINT)
+                || execId.contains(IN_LEGS)
+                || execId.contains(IN_SUMMARIES);
+    }
+
     public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
 
     public OrderFill {

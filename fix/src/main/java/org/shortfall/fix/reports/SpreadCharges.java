@@ -163,6 +163,6 @@ final class SpreadCharges {
 
     private static ExecutionId choice(ExecutionId leg, Side side, String order, String sort, boolean isSummary) {
         return new ExecutionId(leg.source(), leg.tradeDate(), order, leg.account(), side)
-                .derived(sort + (isSummary ? " in summaries of " : " in legs of "));
+                .derived(sort + (isSummary ? OrderFill.IN_SUMMARIES : OrderFill.IN_LEGS));
     }
 }

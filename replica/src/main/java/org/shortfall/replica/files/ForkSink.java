@@ -1,8 +1,8 @@
 package org.shortfall.replica.files;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
 import org.shortfall.model.Tag;
@@ -25,7 +25,13 @@ final class ForkSink implements SnapshotSink {
 
     private Optional<SnapshotWriter> file = Optional.empty();
 
-    ForkSink(ForkFiles files, int version, FillIndex fillIndex, Stages stages, AtomicReference<@Nullable ForkSink> owner, Runnable done) {
+    ForkSink(
+            ForkFiles files,
+            int version,
+            FillIndex fillIndex,
+            Stages stages,
+            AtomicReference<@Nullable ForkSink> owner,
+            Runnable done) {
         this.owner = owner;
         this.files = files;
         this.version = version;

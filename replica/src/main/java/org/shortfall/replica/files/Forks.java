@@ -169,8 +169,11 @@ public final class Forks {
             lastTryNs = nowNs;
             Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
             var _ = nextTable(fork, ledger)
-                    .thenAccept(next -> stages.sequencer().execute(() -> next.ifPresentOrElse(
- table -> submissions.add(table.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), lastReviewNs), ended)));
+                    .thenAccept(next -> stages.sequencer()
+                            .execute(() -> next.ifPresentOrElse(
+                                    table -> submissions.add(
+                                            table.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), lastReviewNs),
+                                    ended)));
         }
     }
 

@@ -1,7 +1,7 @@
 package org.shortfall.replica.files;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Entry;
 import org.shortfall.consensus.Snapshot;
@@ -45,6 +45,7 @@ public final class SnapshotTaker {
 
     /** While children's snapshots are being written no later one may be, or a restart would never come to the fork again. */
     private final AtomicReference<@Nullable ForkSink> forkOwner = new AtomicReference<>();
+
     private int unwrittenForks;
 
     private Snapshot latest = Snapshot.NONE;
@@ -194,7 +195,8 @@ public final class SnapshotTaker {
     public void onFork(Ledger ledger) {
         unwrittenForks++;
         Runnable done = () -> stages.sequencer().execute(() -> unwrittenForks--);
-        ledger.snapshotForChildren(version -> new ForkSink(folder.forkFiles(), version, fillIndex, stages, forkOwner, done), done);
+        ledger.snapshotForChildren(
+                version -> new ForkSink(folder.forkFiles(), version, fillIndex, stages, forkOwner, done), done);
     }
 
     private final class Rehearsal implements SnapshotSink {

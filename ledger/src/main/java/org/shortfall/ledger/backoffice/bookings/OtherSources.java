@@ -22,8 +22,7 @@ record OtherSources(Sections state) {
 
     /** Follows the saving of one of a trade's names. */
     void doubtIfBookedTwice(ExecutionId id) {
-        // An order's first fill gets its other name on the hot path too, which compares only ExecIDs.
-        if (!areCompared() || id.execId().startsWith(OrderFill.FIRST_FILL)) {
+        if (!areCompared() || OrderFill.isMadeUp(id.execId())) {
             return;
         }
         int account = state.names.accounts().id(id.account());
