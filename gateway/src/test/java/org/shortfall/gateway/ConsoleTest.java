@@ -678,11 +678,16 @@ class ConsoleTest {
 
     private static void assertNothingIsCutOnASmallScreen() {
         Dimension size = browser.driver.manage().window().getSize();
-        for (int width : List.of(1180, 1280)) {
-            browser.driver.manage().window().setSize(new Dimension(width, 800));
-            assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
+        try {
+            for (int width : List.of(1180, 1280)) {
+                browser.driver.manage().window().setSize(new Dimension(width, 800));
+                assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
+                    .as(() -> "at " + width + " pixels, above " + browser.find("#bottom").getText())
                     .isEmpty();
+            }
+        } finally {
+            // The other cases share the window, and a small one hides a column.
+            browser.driver.manage().window().setSize(size);
         }
-        browser.driver.manage().window().setSize(size);
     }
 }

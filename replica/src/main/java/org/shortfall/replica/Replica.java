@@ -605,6 +605,7 @@ public final class Replica {
         @Override
         public void onMessagesLost(int member) {
             submissions.onMessagesLost(member);
+            index.onMessagesLost(member);
         }
 
         @Override

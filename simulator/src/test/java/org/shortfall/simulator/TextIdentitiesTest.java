@@ -69,6 +69,26 @@ class TextIdentitiesTest {
     }
 
     @Test
+    void whatABrokenLinkLostIsFetchedAgainAtOnce() {
+        Scenario.play(1, played -> {
+            DropCopy venue = start(played);
+            played.run(5000);
+            venue.settle();
+            int segments = files(played.a, "reports").size();
+            played.restart(played.c, played.c.disk::wipe);
+            played.simulation.await(
+                    "the first segment", () -> !files(played.c, "reports").isEmpty());
+            played.run(25);
+            played.network.throttleTo(played.c.site, Network.USUAL_BYTES_PER_MS);
+            assertThat(files(played.c, "reports")).hasSizeLessThan(segments);
+            played.run(600);
+            assertThat(files(played.c, "reports")).hasSizeGreaterThanOrEqualTo(segments);
+            played.simulation.awaitServing();
+            venue.check();
+        });
+    }
+
+    @Test
     void aNodeWaitsForASegmentThatOnlyADarkPeerHas() {
         Scenario.play(1, played -> {
             DropCopy venue = start(played);

@@ -153,6 +153,11 @@ public final class FillIndex implements OriginalSink {
         });
     }
 
+    /** The link to this peer broke. */
+    public void onMessagesLost(int peer) {
+        executor.execute(() -> Objects.requireNonNull(parts).refill.onMessagesLost(peer));
+    }
+
     /** Whether one of these peers may have originals that this index lacks. Its disk must then not be replaced. */
     public boolean mayStillCopyFrom(IntPredicate peers) {
         return unreviewedSkips.get() > 0 || possibleSources.stream().anyMatch(peers::test);

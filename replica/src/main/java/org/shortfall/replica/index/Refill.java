@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class Refill {
     private final Set<Refusal> recentRefusals = new HashSet<>();
 
     /** Wants whose first piece has been asked for, and has not come. */
-    private final Set<String> begun = new HashSet<>();
+    private final Set<String> begun = new LinkedHashSet<>();
 
     private final Map<String, Incoming> incoming = new LinkedHashMap<>();
     private boolean running;
@@ -125,6 +126,19 @@ final class Refill {
         }
         awaitProgress();
         fetch();
+    }
+
+    /** Asks again for what is under way. The timer runs on, so a peer whose link only breaks is still given up. */
+    void onMessagesLost(int peer) {
+        if (peer != peer()) {
+            return;
+        }
+        begun.forEach(want -> ask(want, 0));
+        incoming.forEach((name, next) -> {
+            for (int piece = next.arrived.nextClearBit(0); piece < next.asked; piece = next.arrived.nextClearBit(piece + 1)) {
+                ask(name, (long) piece * PIECE_BYTES);
+            }
+        });
     }
 
     void dropIncoming() {
