@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -582,6 +583,21 @@ class ConsoleTest {
     }
 
     @Test
+    void relayedFeedsAndLongLagsCutNoPanelOnASmallScreen() {
+        watch("");
+        browser.await("#nodes tbody tr", rows -> rows.hasSize(2).allMatch(row -> row.contains("★ leader")));
+        browser.seesPart("#feeds tbody tr", "main");
+        // One script, so that the page can't draw over the words before they are measured.
+        atSmallWidths(width -> assertThat(browser.driver.executeScript("""
+                const write = (cells, text) => document.querySelectorAll(cells).forEach((cell) => cell.textContent = text);
+                write("#feeds td + td", "relayed, 103 ms");
+                write("#nodes td + td", "b1 follows, lag 1,234");
+                return [...document.querySelectorAll("html, #bottom .scrolls")]
+                    .filter((node) => node.scrollWidth > node.clientWidth)
+                    .map((node) => node.parentNode.id).join();""")).as("at %d pixels", width).isEqualTo(""));
+    }
+
+    @Test
     void aPriceThatNeverCameMarksOnlyItsHolders() throws Exception {
         post("instruments", "{'instrument':'MUTE','kind':'stock','price':'10'}");
         account("mute-holder", "-1000", "MUTE", 100);
@@ -677,13 +693,17 @@ class ConsoleTest {
     }
 
     private static void assertNothingIsCutOnASmallScreen() {
+        atSmallWidths(width -> assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
+                .as(() -> "at " + width + " pixels, above " + browser.find("#bottom").getText())
+                .isEmpty());
+    }
+
+    private static void atSmallWidths(IntConsumer check) {
         Dimension size = browser.driver.manage().window().getSize();
         try {
             for (int width : List.of(1180, 1280)) {
                 browser.driver.manage().window().setSize(new Dimension(width, 800));
-                assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
-                    .as(() -> "at " + width + " pixels, above " + browser.find("#bottom").getText())
-                    .isEmpty();
+                check.accept(width);
             }
         } finally {
             // The other cases share the window, and a small one hides a column.
