@@ -9,6 +9,3 @@
 - **Test:** The four passed when held to four shared cores, with the JVM sized for sixteen.
 - **What failed:** On one core, which other programs were using too, the stream's fast subscriber still got an `error` event, and six nodes never became fresh for the console. No limit was raised for that.
 - **Cost:** None in the product.
-
-`ConsoleTest` later failed four cases at a load average of up to 300, and passed in its next run, at under 100. In one case the page was stale, with reads 10 s old. In another a bottom panel scrolled
-in a small window; which one, and why, is not known, so the assertion now prints the panels' text. That case left the window small, which hid a column from the other two. It now restores the size in any event.

@@ -594,7 +594,9 @@ class ConsoleTest {
                 write("#nodes td + td", "b1 follows, lag 1,234");
                 return [...document.querySelectorAll("html, #bottom .scrolls")]
                     .filter((node) => node.scrollWidth > node.clientWidth)
-                    .map((node) => node.parentNode.id).join();""")).as("at %d pixels", width).isEqualTo(""));
+                    .map((node) => node.parentNode.id).join();"""))
+                .as("at %d pixels", width)
+                .isEqualTo(""));
     }
 
     @Test
@@ -693,8 +695,10 @@ class ConsoleTest {
     }
 
     private static void assertNothingIsCutOnASmallScreen() {
-        atSmallWidths(width -> assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
-                .as(() -> "at " + width + " pixels, above " + browser.find("#bottom").getText())
+        atSmallWidths(width -> assertThat(
+                        browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
+                .as(() -> "at " + width + " pixels, above "
+                        + browser.find("#bottom").getText())
                 .isEmpty());
     }
 

@@ -37,6 +37,7 @@ public final class FillIndex implements OriginalSink {
     private @Nullable Parts parts;
     private volatile Map<String, Long> gauges = gauges(0, 0, 0, 0);
     private volatile long missingSegments;
+    private volatile boolean hasGap;
 
     /** {@code boot} must differ at each start. */
     public FillIndex(Disk disk, Executor executor, IndexHost host, long boot) {
@@ -155,7 +156,9 @@ public final class FillIndex implements OriginalSink {
 
     /** The link to this peer broke. */
     public void onMessagesLost(int peer) {
-        executor.execute(() -> Objects.requireNonNull(parts).refill.onMessagesLost(peer));
+        if (hasGap) {
+            executor.execute(() -> Objects.requireNonNull(parts).refill.onMessagesLost(peer));
+        }
     }
 
     /** Whether one of these peers may have originals that this index lacks. Its disk must then not be replaced. */
@@ -182,7 +185,8 @@ public final class FillIndex implements OriginalSink {
             work.accept(index);
             long missing = index.local.gaps().stream().mapToLong(Span::size).sum();
             missingSegments = index.reports.missingCount();
-            if (missing + missingSegments > 0) {
+            hasGap = missing + missingSegments > 0;
+            if (hasGap) {
                 index.refill.start();
             }
             possibleSources = index.refill.possibleSources();

@@ -135,7 +135,9 @@ final class Refill {
         }
         begun.forEach(want -> ask(want, 0));
         incoming.forEach((name, next) -> {
-            for (int piece = next.arrived.nextClearBit(0); piece < next.asked; piece = next.arrived.nextClearBit(piece + 1)) {
+            for (int piece = next.arrived.nextClearBit(0);
+                    piece < next.asked;
+                    piece = next.arrived.nextClearBit(piece + 1)) {
                 ask(name, (long) piece * PIECE_BYTES);
             }
         });
