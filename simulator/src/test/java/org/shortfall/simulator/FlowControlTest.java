@@ -81,6 +81,10 @@ class FlowControlTest {
 
     @Test
     void aShardGoesAtThePaceOfANarrowLink() {
+        floodANarrowLink();
+    }
+
+    void floodANarrowLink() {
         play(s -> {
             s.network.throttleTo(s.c.site, 1200);
             venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);

@@ -11,7 +11,7 @@ class NarrowLinkTest {
     void noSeedMakesAnAnswerStale() {
         FlowControlTest test = new FlowControlTest();
         for (test.seed = 1; test.seed <= 40; test.seed++) {
-            test.aShardGoesAtThePaceOfANarrowLink();
+            test.floodANarrowLink();
         }
     }
 }
