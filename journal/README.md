@@ -112,6 +112,8 @@ Each file has one decision: the problem, the options that were tried, and why on
 [bugs/](bugs) has a file for each bug: who found it, its cause, its fix and its test.
 
 - [a-week-in-any-order.md](a-week-in-any-order.md): A broker's week in any order.
+- [carried-inputs-name-their-actions.md](carried-inputs-name-their-actions.md): Giving a recovered shard figures from after an action that it lost.
+- [hand-prices.md](hand-prices.md): How old a price by hand may be.
 - [what-cash-is-for.md](what-cash-is-for.md): Telling a deposit from a dividend's payment.
 - [actions-in-any-order.md](actions-in-any-order.md): Corporate actions in any order.
 - [any-venue.md](any-venue.md): A venue that loses, resends, renumbers and moves.
