@@ -33,3 +33,19 @@ With those two rules corrected, the records of 202 and 203 broke nothing else. N
 | 11 | workloads.py | A stock's dividends differ by 0.0055 | Near twins are now refused: 48 of 53 were, silently emptying that workload | Restores the coverage (37 of 37 taken) |
 | 12 | mixed.py | `scenarios` rows have `underlying_price` | All 32 were refused without it | Restores the coverage |
 | 13 | corrupt.py | Follows the renamed checks. "Another source's flag" becomes "a gap misses one account". New: "a refused trade flags nobody" | | |
+
+## Later runs
+
+By testers (models) who wrote none of the code. The first had three more changes to the checker, which [another has read](checked-tests.md). No run lost or doubled an acknowledged input.
+
+| Commit | Seed | Result |
+|---|---|---|
+| f61e3f1e | 301, with the original checker | Failed nine checks: eight from this release's new rules, and one that was not traced |
+| f61e3f1e | 302, 303, 304, 305, and 308 with wrong clocks | Passed |
+| f61e3f1e | 306 | Failed: a stopping node gave 401 for a new token. That has had a fix since |
+| f61e3f1e | 307, with power cuts | Failed: a false flag after a second copy returned, since fixed, and one rule of the checker |
+| 092a441c | 401, 402, 403 | All failed, at load averages of 60 to 130 |
+
+The tester judged the checker wrong in the last three. Its workload moves a rate back and forth with whole rows, which are now refused as old, and it counts those as applied. It also does not know
+`bust_after_statement`. With both filtered out of copies of the records, those checks pass, and two others trip on the filter. The checker has not been mended, so no run has passed on that commit.
+That a plain workload meets this refusal counts against the rule, which should be weighed again.
