@@ -126,6 +126,19 @@ These have **a fix left to try**:
 One fix is **weaker than a promise**. Release 0.4.0 said that a fill's time is no part of its content, and that a copy "at any later time" is a `duplicate`. One that is dated anew,
 [over five minutes later](bugs/numbers-restart-within-an-hour.md), is now a `conflict` and flags its account. It still counts once.
 
+## Tests that were written after their fix
+
+Each of these was later run with its fix taken out of the product, and failed.
+
+| Taken out | Failed |
+|---|---|
+| The high-water mark, and the look for an unmarked backup | `OldCopyTest`, 5 cases |
+| A founder's standing, and the parent's record of its children | `FoundingTest`, 3 cases; `ForkTest`; `ForkFilesIT.aNewShardBeginsWhileASiteIsDark` |
+| The tables of earlier reshards | `SlotTableTest`; `ForkFilesIT.itForksAgainAShardOfTheFirstReshardThatIsLostToo`, in the same build as the row above |
+| A stopping node's wait | `BeforeThePairTest`, 4 cases |
+| The date of a price by hand | `ManualPricesTest`; `HandPriceTest`, by its time limit |
+| The reason `shard_full` | `FullHeapIT` |
+
 ## The testers' checker
 
 The checker of recorded histories had 13 changes for this release. Eleven leave it as strict or stricter, by a reading of each; its author's run of 31 spoiled records notices all.
