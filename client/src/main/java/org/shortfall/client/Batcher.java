@@ -43,6 +43,9 @@ final class Batcher {
     /** The call of all the gathered rows, unless they are of several. */
     private @Nullable Sending onlyCall;
 
+    /** The calls of the gathered rows that have more than one. */
+    private final List<Sending> lists = new ArrayList<>();
+
     /** Whether a gathered record sets a value, and so needs a stamp. */
     private boolean setsValues;
 
@@ -120,6 +123,9 @@ final class Batcher {
 
     private void await(Sending sending, Handler<Ack> handler, int index, String account, int number) {
         onlyCall = acks.size() == 0 || onlyCall == sending ? sending : null;
+        if (sending.inputs > 1 && (lists.isEmpty() || lists.getLast() != sending)) {
+            lists.add(sending);
+        }
         acks.add(handler, index, account, number);
         if (acks.size() == (postings == null ? MAX_RECORDS : Wire.MAX_POSTINGS)
                 || adjustedLines >= StatementAdjustment.MAX_LINES) {
@@ -295,6 +301,8 @@ final class Batcher {
             boolean answers = withAnswers;
             Sending stampedBy = setsValues ? onlyCall : null;
             boolean isWholeCall = onlyCall != null && onlyCall.inputs == acks.size();
+            List<Sending> partOf = List.copyOf(lists);
+            lists.clear();
             onlyCall = null;
             setsValues = false;
             expectedRows = withRoomToSpare(acks.size());
@@ -306,7 +314,9 @@ final class Batcher {
                 Body body = batch != null
                         ? batch
                         : new Records(ThreadLocalRandom.current().nextLong(), stamp, false, inputs);
-                return new SubmitCall(context, router, settled, otherShards, body, answers, waiters, isWholeCall);
+                Call call = new SubmitCall(context, router, settled, otherShards, body, answers, waiters, isWholeCall);
+                call.lists = partOf;
+                return call;
             });
         }
     }

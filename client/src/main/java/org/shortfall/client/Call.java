@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.protocol.wire.Response;
@@ -12,6 +13,9 @@ abstract class Call {
     final long[] sentNs = new long[ClusterConfig.REPLICAS];
     long id;
     long startedNs;
+
+    /** The lists that it is a part of. A list has time for as long as it advances, however long it is. */
+    List<Sending> lists = List.of();
 
     /** When it left the {@link InputQueue}, if it waited there. */
     long begunNs;
@@ -45,6 +49,11 @@ abstract class Call {
     abstract void onResponse(NodeLink from, Response response);
 
     abstract void fail(ShortfallException failure);
+
+    /** Whether it had started by then, and none of its lists has advanced since. */
+    final boolean hasWaitedSince(long thenNs) {
+        return startedNs - thenNs < 0 && lists.stream().allMatch(list -> list.advancedNs - thenNs < 0);
+    }
 
     int inputCount() {
         return 0;

@@ -12,7 +12,8 @@ import org.shortfall.model.Limits;
  *
  * @param site the home site
  * @param pinned whether it stays with the home site even when that can't serve
- * @param timeout how long a call is tried before its outcome is given up as unknown
+ * @param timeout how long a call is tried before its outcome is given up as unknown. For a list of inputs it counts
+ *     from when some of them were last answered
  * @param maxInFlight how many inputs may be unanswered at once, and apart from them how many reads
  * @param waitsForRoom whether a call past that bound blocks its caller, or fails at once as overloaded
  * @param pinnedShard a shard for which it stays with the home site in any case, or 0

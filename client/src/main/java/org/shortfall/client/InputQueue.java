@@ -1,6 +1,7 @@
 package org.shortfall.client;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,28 @@ final class InputQueue {
         held.add(call);
     }
 
-    /** The next call, if there is room for it or it started before {@code overdueNs} and so must end. */
+    /** The next call if there is room for it, or else any that has waited since {@code overdueNs} and so must end. */
     @Nullable
     Call release(long overdueNs) {
-        Call next = held.peek();
         boolean hasRoom = inFlight < Math.max(LEAST_IN_FLIGHT, rate.over(Timing.IN_FLIGHT_NS));
-        if (next == null || !(hasRoom || next.startedNs - overdueNs < 0)) {
-            return null;
+        Call next = hasRoom ? held.poll() : removeOverdue(overdueNs);
+        if (next != null) {
+            inFlight += next.inputCount();
         }
-        inFlight += next.inputCount();
-        return held.remove();
+        return next;
+    }
+
+    private @Nullable Call removeOverdue(long overdueNs) {
+        for (Iterator<Call> calls = held.iterator(); calls.hasNext(); ) {
+            Call call = calls.next();
+            if (call.startedNs - overdueNs >= 0) {
+                return null;
+            } else if (call.hasWaitedSince(overdueNs)) {
+                calls.remove();
+                return call;
+            }
+        }
+        return null;
     }
 
     void onEnded(Call call) {

@@ -18,6 +18,9 @@ final class Sending {
     /** By shard. It throws if the call may not go on. */
     final Map<Integer, LongSupplier> stamps = new HashMap<>();
 
+    /** When a batch with some of its inputs was last answered, or else when it began. */
+    long advancedNs = System.nanoTime();
+
     Sending(Caller caller, int inputs) {
         this.inputs = inputs;
         this.caller = caller;

@@ -328,7 +328,8 @@ final class ShardRouter {
     }
 
     private boolean isOverdue(Call call, long nowNs) {
-        return nowNs - call.startedNs > context.timeoutNs() && !(call.mayRunLong() && isHeld(call, NodeLink::isOpen));
+        return call.hasWaitedSince(nowNs - context.timeoutNs())
+                && !(call.mayRunLong() && isHeld(call, NodeLink::isOpen));
     }
 
     private boolean isHeld(Call call, Predicate<NodeLink> by) {

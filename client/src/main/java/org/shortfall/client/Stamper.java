@@ -101,11 +101,11 @@ final class Stamper {
                 .distinct()
                 .toList();
         long sinceNs = held.element().sinceNs;
-        var _ = request(sinceNs)
+        var _ = request(sendings, sinceNs)
                 // Slow stamps may date from any moment of the wait, so dating them back
                 // could put them long before the call.
                 .thenCompose(run -> run.givenNs - run.askedNs > Sending.HELD_UP_NS
-                        ? request(sinceNs)
+                        ? request(sendings, sinceNs)
                         : CompletableFuture.completedFuture(run))
                 .thenCompose(run -> Gathered.all(sendings.stream()
                                 .map(sending -> sending.caller.isWaiting().toCompletableFuture())
@@ -120,10 +120,12 @@ final class Stamper {
                 });
     }
 
-    private CompletableFuture<Run> request(long sinceNs) {
+    private CompletableFuture<Run> request(List<Sending> sendings, long sinceNs) {
         CompletableFuture<Receipt> given = new CompletableFuture<>();
         long askedNs = System.nanoTime();
-        router.start(new BodyCall(new StampRequest(0), Gathered.into(given)), sinceNs);
+        Call call = new BodyCall(new StampRequest(0), Gathered.into(given));
+        call.lists = sendings;
+        router.start(call, sinceNs);
         return given.thenApply(receipt -> new Run(receipt.number(), askedNs, System.nanoTime()));
     }
 

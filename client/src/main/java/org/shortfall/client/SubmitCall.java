@@ -81,6 +81,8 @@ final class SubmitCall extends Call {
     @Override
     void onResponse(NodeLink from, Response response) {
         Receipt receipt = ((Response.Acked) response).receipt();
+        long nowNs = System.nanoTime();
+        lists.forEach(list -> list.advancedNs = nowNs);
         AnswerRows answers = receipt.answers();
         long position = Math.max(receipt.position(), answers == null ? 0 : answers.newestPosition());
         context.saw(router.shard(), position);
