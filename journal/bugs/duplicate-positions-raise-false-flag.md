@@ -3,7 +3,9 @@
 - **Found by:** a tester of the clients and connectors (a model).
 - **How it showed:** Every row was a `duplicate`, and a fill of an hour ago then flagged `undated_opening`.
 - **Cause:** The notice that undated rows follow counted whatever became of them. Only an account's worker knows that, and the flag is raised on another thread.
-- **Fix:** The shard sums the fingerprints of the rows that had the cut-off, and of those that lack it. Equal sums mean the same rows, so the opening stays dated. A retraction by the sender is unsafe, as its own resent row is a duplicate too. A set of all opened holdings would be exact, but would keep a second copy of the book for this alone.
+- **Fix:** The shard keeps a fingerprint of each row that came with a cut-off, until the account's first statement. A row with no cut-off that it knows changes nothing.
+- **What failed:** The first fix compared the sums of two files' fingerprints, to save room. It knew only a whole copy of the last file, so an opening of two files, a part of one, and rows that had had a split or a dividend since
+  were still flagged. A tester of options (a model) found the first. A retraction by the sender is unsafe, as its own resent row is a duplicate too.
 - **Test:** `RepeatedOpeningTest`.
-- **Cost:** 17 bytes for each account in a snapshot.
-- **Still open:** Only a part of an account's rows, or rows in an instrument that has had a split or dividend since the cut-off, still lead to the flag. Loading them with `--as-of` ends it. `RepeatedOpeningTest.aPartOfTheRowsLeavesItDated` is expected to fail.
+- **Cost:** 8 bytes in a snapshot and about 10 of heap for each such position, until `reconcile --apply`: 72 and 90 MB for the benchmark's 9 million, by calculation.
+- **Limit:** Version 4 kept no fingerprints, so rows that it opened count as new when they come without their cut-off.

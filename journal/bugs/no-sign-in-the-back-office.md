@@ -12,6 +12,11 @@ both the same answer: either the first is wrong with no flag, or the ordinary da
 | A call at 100 is settled at 32 for 30, with its stock's last tick at 130 | The official fixing was 132, as a closing auction or a morning's fixing differs from the last tick | Check the clearing house's file. The next statement shows the cash | `OptionSettlementTest.aMisprintNearTheRightPriceIsRefusedOrFlagged` |
 | A dividend of 2% is special, and its row has no `type` | It is the regular yearly dividend, and no option is adjusted | Give `type`, or load the adjustment, which applies without it | `ActionOrderTest.aSpecialDividendThatDoesNotSaySoCallsForTerms` |
 
+## A false flag of the same kind
+
+A deposit of 100 with no purpose is flagged `dividend_twice` while a dividend of 100 is unpaid. The dividend's payment is the very same row, and without the flag it would count twice.
+[No rule can tell them apart](../what-cash-is-for.md), and `purpose` avoids it. `MayBeStatedTest.aDepositOfADividendsAmountIsNotFlagged` is expected to fail.
+
 ## One that is no bug
 
 A fill that comes between `export --positions` and `export --cash` is in only one of them. They are two reads, and each is right for its own moment: the manual says

@@ -19,6 +19,7 @@ import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,7 +243,7 @@ class MayBeStatedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DIVIDEND, 70", "DIVIDEND, 1100", ", 70"})
+    @CsvSource({"DIVIDEND, 70", "DIVIDEND, 1100", ", 70", ", 1100"})
     void otherCashDoesNotHideThePaymentFromALateTrade(Purpose purpose, int others) {
         desk.rig.apply(
                 new Dividend("d", 1, "Y", ONE, 28 * HOUR),
@@ -255,6 +256,58 @@ class MayBeStatedTest {
         desk.send(FILL);
 
         assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DIVIDEND, 3, 30, true",
+        ", 10, 30, true",
+        ", 6, 30, true",
+        ", 20, 30, false",
+        ", 10, 27, false",
+        "DEPOSIT, 10, 30, false"
+    })
+    void aPaymentIsFoundAfterTheShardHasForgottenItsPosting(Purpose purpose, long amount, long hour, boolean flagged) {
+        List<Input> inputs = List.of(new Dividend("d", 1, "Y", ONE, 28 * HOUR), FILL);
+        for (List<Input> order : List.of(inputs, inputs.reversed())) {
+            desk = newDesk(Version.CURRENT);
+            desk.rig.apply(
+                    account("B", 0),
+                    order.getFirst(),
+                    new CashMovement("bank", 1, "A", BigDecimal.valueOf(amount), "USD", hour * HOUR, purpose));
+            for (long first = 2; first < 66_000; first += 200) {
+                desk.rig.apply(LongStream.range(first, first + 200)
+                        .mapToObj(number -> new CashMovement(
+                                "bank", number, "B", BigDecimal.ONE, "USD", 31 * HOUR, Purpose.INTEREST))
+                        .toArray(Input[]::new));
+            }
+            desk.restart();
+            desk.send(order.getLast());
+
+            assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
+        }
+    }
+
+    @Test
+    void soIsOneThatLayFarBackAtTheUpgrade() {
+        desk = newDesk(Version.V4);
+        desk.rig.apply(new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR));
+        LongStream.range(2, 1100).forEach(number -> desk.send(cash(number, -1, "USD", 31 * HOUR)));
+        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.restart();
+        desk.send(FILL);
+
+        assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a deposit with no purpose is flagged if it is near an unpaid dividend's amount",
+            withExceptions = AssertionError.class)
+    void aDepositOfADividendsAmountIsNotFlagged() {
+        desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
+
+        assertThat(causes("A")).isEmpty();
     }
 
     @Test

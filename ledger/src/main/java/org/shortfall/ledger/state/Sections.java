@@ -258,10 +258,12 @@ public final class Sections {
         sections.put(Part.NEW_ACCOUNTS, newAccounts);
         sections.put(Part.OPENING_CASH, openingCash.amounts);
         sections.put(Part.DATED_POSTINGS, postings);
+        sections.put(Part.OLD_PAYMENTS, postings.oldPayments);
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
         sections.put(Part.STATEMENT_HISTORY, history.accounts);
         sections.put(Part.OPENING_TIMES, undated.times);
         sections.put(Part.UNDATED_HOLDERS, undated.holders);
+        sections.put(Part.DATED_ROWS, undated.datedRows);
         sections.put(Part.OPENED_CURRENCIES, undated.openedCurrencies);
         sections.put(Part.LATE_DELIVERIES, lateDeliveries);
         sections.put(Part.UNDATED_PRICES, undatedPrices);

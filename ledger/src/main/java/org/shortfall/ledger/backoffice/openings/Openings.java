@@ -72,7 +72,7 @@ public final class Openings {
         }
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(
-                account, instrument, Fingerprints.of(account, book, instrument, millionths, 0), latestActionNs);
+                account, instrument, Fingerprints.of(account, book, spelling, millionths, 0), latestActionNs);
         Need need = need(account, instrument);
         if (need != null || (isStrict() && suspense.holdsFor(account))) {
             OpeningPosition opening = new OpeningPosition(

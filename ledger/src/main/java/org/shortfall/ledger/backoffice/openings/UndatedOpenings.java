@@ -73,6 +73,8 @@ public final class UndatedOpenings {
     /** Who opened each instrument with no cut-off. Splits and dividends name no account, and this finds them. */
     public final AccountSets holders = new AccountSets();
 
+    public final DatedRows datedRows = new DatedRows();
+
     /** The foreign currencies that each account has had cash in, kept only until its first statement. */
     public final ByAccount<List<Long>> openedCurrencies = ByAccount.ofNumbers();
 
@@ -105,20 +107,26 @@ public final class UndatedOpenings {
             return;
         }
         long cutOffNs = state.cutOffs.of(account).tradesNs();
-        setRows(
-                account,
-                cutOffNs == 0 ? OpeningRows.DATED.undated() : of(account).rows.with(fingerprint));
         if (cutOffNs == 0) {
+            setRows(account, OpeningRows.UNDATED);
             loaded(account);
             holders.add(instrument, account);
-        } else if (hasUndatedPositions(account)) {
-            holders.add(instrument, account);
-            if (latestActionNs > cutOffNs) {
-                doubt(account, cutOffNs);
+        } else if (of(account).rows != OpeningRows.DATED) {
+            if (!datedRows.has(account, fingerprint)) {
+                setRows(account, OpeningRows.UNDATED);
+                loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
+                holders.add(instrument, account);
+                if (latestActionNs > cutOffNs) {
+                    doubt(account, cutOffNs);
+                }
             }
         } else if (latestActionNs > Math.max(cutOffNs, of(account).statedNs)) {
-            // The cut-off was sent before that action and this row after it, so the row may be from a later file.
-            doubt(account, cutOffNs);
+            // The cut-off was sent before that action and this row after it, so a new row may be from a later file.
+            if (!datedRows.has(account, fingerprint)) {
+                doubt(account, cutOffNs);
+            }
+        } else if (hasOneCutOff()) {
+            datedRows.add(account, fingerprint);
         }
     }
 
@@ -144,12 +152,12 @@ public final class UndatedOpenings {
     }
 
     private boolean hasUndatedPositions(int account) {
-        return of(account).rows.areUndated();
+        return of(account).rows == OpeningRows.UNDATED;
     }
 
     private void setRows(int account, OpeningRows rows) {
         Known old = of(account);
-        if (hasOneCutOff() && !old.rows.equals(rows)) {
+        if (hasOneCutOff() && old.rows != rows) {
             times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, old.untimed, rows));
         }
     }
@@ -292,7 +300,7 @@ public final class UndatedOpenings {
             } else if (cutOff.withCash()
                     && cutOff.timeNs() < old.doubtedFromNs
                     && !isOutdated(account, cutOff)
-                    && !old.rows.areUndated()) {
+                    && old.rows != OpeningRows.UNDATED) {
                 endDoubt(account);
             }
         }
@@ -330,9 +338,9 @@ public final class UndatedOpenings {
         if (account != Names.UNKNOWN
                 && hasOneCutOff()
                 && state.cutOffs.of(account).tradesNs() != 0
+                && of(account).rows == OpeningRows.DATED
                 && !state.history.of(account).isReconciled()) {
-            loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
-            setRows(account, of(account).rows.undated());
+            setRows(account, OpeningRows.REPEATED);
         }
     }
 
@@ -369,6 +377,7 @@ public final class UndatedOpenings {
      * that opened a foreign balance was left in, though it may have been a wire from after the cut-off.
      */
     public void reconciled(int account, Closed closed, StatementAdjustment last) {
+        datedRows.drop(account);
         long foreignNs = state.history.of(account).foreignNs();
         if (foreignNs > closed.tradesNs()
                 && last.cash().stream().anyMatch(line -> state.instruments.currencyId(line.currency()) != Terms.USD)) {

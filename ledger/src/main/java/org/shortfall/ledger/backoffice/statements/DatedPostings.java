@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -34,6 +36,9 @@ import org.shortfall.protocol.ByteWriter;
  */
 public final class DatedPostings implements Section {
     static final int KEPT = 1 << 16;
+
+    /** A late trade is compared with so many of its account's payments one by one. */
+    private static final int MOST_PAYMENTS = 64;
 
     private static final int FORGOTTEN = 0;
     private static final int TRADE = 1;
@@ -105,8 +110,10 @@ public final class DatedPostings implements Section {
     /** What {@code latest} has of each account, oldest first. It is not stored, as it follows from that. */
     private final Map<Integer, Deque<Posting>> byAccount = new HashMap<>();
 
-    /** Those of {@code byAccount} whose purpose is a dividend. */
-    private final Map<Integer, Deque<Posting>> dividendsByAccount = new HashMap<>();
+    /** The latest few of {@code byAccount} that may pay a dividend. The others are in {@code oldPayments}. */
+    private final Map<Integer, Deque<Posting>> paymentsByAccount = new HashMap<>();
+
+    public final OldPayments oldPayments = new OldPayments();
 
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
@@ -116,6 +123,11 @@ public final class DatedPostings implements Section {
     public DatedPostings(Sections state) {
         this.state = state;
         state.versions.onActivation(RuleChange.DATED_POSTINGS, () -> forgottenUntilNs = state.calendar.nowNs());
+        state.versions.onActivation(
+                RuleChange.WHAT_A_STATEMENT_MAY_INCLUDE,
+                () -> latest.stream()
+                        .filter(posting -> !isRecentPayment(posting))
+                        .forEach(this::summarize));
     }
 
     /** {@link Names#UNKNOWN} for cash. */
@@ -149,41 +161,59 @@ public final class DatedPostings implements Section {
             follower.accept(posting);
         }
         if (state.versions.has(RuleChange.DATED_POSTINGS)) {
-            keep(posting);
+            keep(posting).ifPresent(this::summarize);
         }
         if (latest.size() > KEPT) {
             // Cap the time at the present, or a posting misdated in the future would make every later comparison replay
             // the files.
             Posting oldest = latest.remove();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            indexesOf(oldest)
-                    .forEach(index -> index.computeIfPresent(oldest.account(), (_, all) -> {
-                        all.removeFirst();
-                        return all.isEmpty() ? null : all;
-                    }));
+            dropFirst(byAccount, oldest.account());
+            if (isRecentPayment(oldest)) {
+                dropFirst(paymentsByAccount, oldest.account());
+                summarize(oldest);
+            }
         }
     }
 
-    private void keep(Posting posting) {
+    /** Returns the payment that this one has pushed out of its account's latest. */
+    private Optional<Posting> keep(Posting posting) {
         latest.add(posting);
-        indexesOf(posting)
-                .forEach(index -> index.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1))
-                        .add(posting));
+        byAccount.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1)).add(posting);
+        if (paymentOf(posting).isEmpty()) {
+            return Optional.empty();
+        }
+        Deque<Posting> payments = paymentsByAccount.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1));
+        payments.add(posting);
+        return payments.size() > MOST_PAYMENTS ? Optional.of(payments.removeFirst()) : Optional.empty();
     }
 
-    private List<Map<Integer, Deque<Posting>>> indexesOf(Posting posting) {
-        return paysDividend(posting) ? List.of(byAccount, dividendsByAccount) : List.of(byAccount);
+    private static void dropFirst(Map<Integer, Deque<Posting>> index, int account) {
+        index.computeIfPresent(account, (_, all) -> {
+            all.removeFirst();
+            return all.isEmpty() ? null : all;
+        });
     }
 
-    static boolean paysDividend(Posting posting) {
-        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
-                && paid.purpose == Purpose.DIVIDEND;
+    /** An account may have two equal payments, so this asks for the very one. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isRecentPayment(Posting posting) {
+        return newestFirst(paymentsByAccount.get(posting.account())).anyMatch(each -> each == posting);
     }
 
-    static Stream<Paid> cashOf(Posting posting) {
-        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid paid
-                ? Stream.of(paid)
-                : Stream.empty();
+    private void summarize(Posting posting) {
+        if (state.history.isKept()) {
+            paymentOf(posting).ifPresent(cash -> oldPayments.add(cash, presentNs()));
+        }
+    }
+
+    /** Empty unless it is cash that may pay a dividend. */
+    static Optional<Payment> paymentOf(Posting posting) {
+        return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid cash
+                        && cash.amount.signum() != 0
+                        && (cash.purpose == null || cash.purpose == Purpose.DIVIDEND)
+                ? Optional.of(new Payment(cash.account, cash.currency, cash.amount, cash.timeNs, cash.purpose != null))
+                : Optional.empty();
     }
 
     /** The account's postings that are kept, newest first. */
@@ -191,9 +221,20 @@ public final class DatedPostings implements Section {
         return newestFirst(byAccount.get(account));
     }
 
-    /** Those of them whose purpose is a dividend. */
-    Stream<Posting> dividendsOf(int account) {
-        return newestFirst(dividendsByAccount.get(account));
+    /** They stand for all the account's cash that may pay a dividend, however old. */
+    List<Payment> paymentsOf(int account) {
+        return Stream.concat(payments(newestFirst(paymentsByAccount.get(account))), oldPayments.of(account).stream())
+                .toList();
+    }
+
+    /** The same for every account, from this time on. */
+    Stream<Payment> paymentsSince(long timeNs) {
+        Stream<Payment> forgotten = forgottenUntilNs < timeNs ? Stream.empty() : oldPayments.since(timeNs);
+        return Stream.concat(payments(since(timeNs)), forgotten);
+    }
+
+    private static Stream<Payment> payments(Stream<Posting> postings) {
+        return postings.flatMap(posting -> paymentOf(posting).stream());
     }
 
     private static Stream<Posting> newestFirst(@Nullable Deque<Posting> all) {

@@ -24,7 +24,7 @@ public record PossiblePayments(Sections state, Effects effects) {
     /** Cash is compared with only so many of its account's latest amendments. */
     private static final int MOST_TRIED = 64;
 
-    /** Those, and cash with no purpose, are sought among so many postings, as most of a busy account's are fees. */
+    /** Those are sought among so many postings, as most of a busy account's are fees. */
     private static final int MOST_SEARCHED = 1024;
 
     /** Earlier versions store none. */
@@ -40,9 +40,9 @@ public record PossiblePayments(Sections state, Effects effects) {
             effects.toAccount(cash.account(), new AccountEffect.AccrualPaid(cash.amount(), cash.timeNs()));
             return;
         }
-        payment(cash).forEach(payment -> {
+        DatedPostings.paymentOf(cash).ifPresent(payment -> {
             ask(payment, state.dividends.payers());
-            amendments(latestOf(cash.account()))
+            amendments(state.postings.of(cash.account()).limit(MOST_SEARCHED))
                     .limit(MOST_TRIED)
                     .forEach(amended -> doubtIfChanged(amended, List.of(payment)));
         });
@@ -53,7 +53,9 @@ public record PossiblePayments(Sections state, Effects effects) {
         if (state.history.isKept() && state.dividends.anyPaidAfter(instrument, timeNs)) {
             Map<Integer, String> payer =
                     Map.of(instrument, state.names.instruments().name(instrument));
-            paymentsOf(account).stream().filter(cash -> cash.timeNs() > timeNs).forEach(cash -> ask(cash, payer));
+            state.postings.paymentsOf(account).stream()
+                    .filter(cash -> cash.timeNs() > timeNs)
+                    .forEach(cash -> ask(cash, payer));
         }
     }
 
@@ -61,13 +63,14 @@ public record PossiblePayments(Sections state, Effects effects) {
     public void amended(Amended amended) {
         if (state.history.isKept()
                 && state.dividends.anyPaidAfter(amended.trade().timeNs())) {
-            doubtIfChanged(amended, paymentsOf(amended.account()));
+            doubtIfChanged(amended, state.postings.paymentsOf(amended.account()));
         }
     }
 
     /** Follows each dividend that is paid, and one that a late split has paid again, as it is then another amount. */
     public void paid(int instrument, long exTimeNs) {
-        List<Payment> since = payments(state.postings.since(exTimeNs))
+        List<Payment> since = state.postings
+                .paymentsSince(exTimeNs)
                 .filter(cash -> state.ownership.owns(cash.account()))
                 .toList();
         if (!since.isEmpty()) {
@@ -75,7 +78,8 @@ public record PossiblePayments(Sections state, Effects effects) {
                     since, state.statedActions.doubt(Reason.Cause.DIVIDEND_TWICE, instrument, exTimeNs)));
             amendments(state.postings.since(exTimeNs))
                     .filter(amended -> isPaidBy(amended, instrument) && state.ownership.owns(amended.account()))
-                    .forEach(amended -> doubtIfChanged(amended, paymentsOf(amended.account()), instrument, exTimeNs));
+                    .forEach(amended -> doubtIfChanged(
+                            amended, state.postings.paymentsOf(amended.account()), instrument, exTimeNs));
         }
     }
 
@@ -108,16 +112,6 @@ public record PossiblePayments(Sections state, Effects effects) {
         }
     }
 
-    private List<Payment> paymentsOf(int account) {
-        Stream<Posting> others = latestOf(account).filter(posting -> !DatedPostings.paysDividend(posting));
-        return payments(Stream.concat(state.postings.dividendsOf(account), others))
-                .toList();
-    }
-
-    private Stream<Posting> latestOf(int account) {
-        return state.postings.of(account).limit(MOST_SEARCHED);
-    }
-
     private boolean isPaidBy(Amended amended, int payer) {
         int traded = amended.trade().instrument();
         return traded == payer || state.names.instruments().survivor(traded) == payer;
@@ -125,16 +119,5 @@ public record PossiblePayments(Sections state, Effects effects) {
 
     private static Stream<Amended> amendments(Stream<Posting> postings) {
         return postings.filter(Amended.class::isInstance).map(Amended.class::cast);
-    }
-
-    private static Stream<Payment> payments(Stream<Posting> postings) {
-        return postings.flatMap(DatedPostings::cashOf).flatMap(PossiblePayments::payment);
-    }
-
-    private static Stream<Payment> payment(Paid cash) {
-        boolean isStated = cash.purpose() == Purpose.DIVIDEND;
-        return cash.amount().signum() != 0 && (isStated || cash.purpose() == null)
-                ? Stream.of(new Payment(cash.account(), cash.currency(), cash.amount(), cash.timeNs(), isStated))
-                : Stream.empty();
     }
 }
