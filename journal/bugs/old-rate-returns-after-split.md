@@ -5,4 +5,4 @@
 - **Cause:** A replaced term is remembered with the opening price of its time. The row was looked up with the price that the split had converted.
 - **Fix:** It is also looked up with the price that it states, and with the opening price between any two splits.
 - **Test:** `UnclearTermsTest.anOldFileDoesNotBringBackItsRatesAcrossSplits`.
-- **Left:** The opening price of an instrument that has split is no longer kept. So a new day's whole row that goes back to a term replaced since the split is refused, and must be sent with no `kind`. This is read from the code; no fix was tried.
+- **Since:** The stated price of an instrument that has split is remembered, so a new day's row is told from an old one. The test is now `OldTermsTest.anOldFileIsFlaggedAcrossSplits`.

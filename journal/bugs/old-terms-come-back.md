@@ -7,7 +7,7 @@
   replaced method or multiplier. A row with no `kind`, or no `cash`, can still go back.
 - **First try:** It knew a row by all its rates together, and let two whole rows with one price go back and forth. An old file then passed once any other rate had changed, and could bring back a class or a method.
 - **Wrong guess:** I took any account's row with cash for a file's. The random journals send other cash each time with a new method, and mean it. I also counted the feed, which refused the correction of a mistyped one.
-- **Tests:** `UnclearTermsTest`: `anOldFileDoesNotBringBackItsRates`, `norAnyOtherTermWhateverElseHasChangedSince`, `anOldFileOfAccountsBringsBackNoMethodOrMultiplier` and `aLaterFileMayGoBackToTheOldRates`.
-- **Left:** An old row that only changes terms is, byte for byte, the row by which a desk goes back when a rise in margin ends. A whole row from before the latest opening price that had those terms is like a new day's.
+- **Since:** The refusal also met [true returns](true-return-refused-as-old.md), and is now a flag. The tests are in `OldTermsTest`.
+- **Left:** An old row that only changes terms is, byte for byte, the row by which a desk goes back when a rise in margin ends. Only a date on every row could tell. `anOldChangeIsNoticedToo` is expected to fail.
   Only a date on every row could tell. `anOldChangeIsRefusedToo` is expected to fail.
 - **Cost:** Loading the master file again no longer undoes a change that was made by hand.

@@ -67,6 +67,7 @@ import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StrayAmendment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
+import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
 import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
@@ -221,6 +222,7 @@ final class EveryKindJournal {
             case DISPUTED_ACTION ->
                 new DisputedAction(
                         pick(STOCKS), DisputedAction.Sort.SPLIT, random.nextInt(3) + ":7", random.nextBoolean());
+            case TERMS_DOUBT -> new TermsDoubt(pick(STOCKS), random.nextBoolean() ? "" : "long_rate");
             case DIVIDEND ->
                 new Dividend(
                         "vendor",

@@ -11,6 +11,7 @@ import static org.shortfall.model.Outcome.CONFLICT;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
+import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
 
 import org.junit.jupiter.api.Test;
@@ -58,7 +59,9 @@ class ResentAfterUpgradeTest {
         desk.send(Rows.terms("X long_rate=0.5"));
         upgrade();
 
-        assertThat(desk.send(FIRST_TERMS)).isEqualTo(REFUSED);
+        desk.send(FIRST_TERMS);
+
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
     }
 
     @Test

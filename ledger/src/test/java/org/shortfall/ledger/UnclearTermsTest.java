@@ -5,87 +5,21 @@ import static org.shortfall.ledger.ContractDesk.doubts;
 import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Rows.terms;
-import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
-import static org.shortfall.model.Outcome.SAVED;
 
-import java.math.BigDecimal;
-import java.time.Duration;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.shortfall.model.Account;
-import org.shortfall.model.AccountChange;
-import org.shortfall.model.Decimals;
-import org.shortfall.model.Input;
-import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Split;
 
 /** Terms that are sound by themselves, and doubtful beside those that the shard has. */
 class UnclearTermsTest {
-    private static final Input YESTERDAY = terms("X kind=stock price=50 long_rate=0.25");
-
-    private final Desk desk = new Desk(YESTERDAY, account("A", 0), new OpeningPosition("A", "", "X", 1_000));
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"X long_rate=0.5", "X kind=stock price=51 long_rate=0.5", "X kind=stock price=50 long_rate=0.5"})
-    void anOldFileDoesNotBringBackItsRates(String today) {
-        desk.send(terms(today));
-        restart(desk);
-
-        assertThat(desk.refusal(YESTERDAY)).contains("were replaced at", "with no kind");
-
-        assertThat(desk.send(terms("X long_rate=0.25 price=50"))).isEqualTo(SAVED);
-        assertThat(desk.send(YESTERDAY)).isEqualTo(DUPLICATE);
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "max_move=0.3, max_move=0.2",
-        "leverage=2, leverage=3",
-        "group=G offset=0.9, offset=0.1",
-        "liquid_quantity=900, liquid_quantity=9"
-    })
-    void norAnyOtherTermWhateverElseHasChangedSince(String old, String changed) {
-        Input file = terms("X kind=stock price=50 " + old);
-        desk.send(file);
-        desk.send(terms("X " + changed));
-        desk.send(terms("X short_rate=0.6"));
-
-        assertThat(desk.refusal(file)).contains("were replaced at", changed.substring(0, changed.indexOf("=")));
-    }
-
-    @Test
-    void anOldFileOfAccountsBringsBackNoMethodOrMultiplier() {
-        Input file = new AccountChange("B", Method.PORTFOLIO, BigDecimal.TEN, Decimals.ONE);
-        desk.send(file);
-        desk.send(new AccountChange("B", Method.RULES, null, 2 * Decimals.ONE));
-        restart(desk);
-
-        assertThat(desk.refusal(file)).contains("method", "with no cash");
-        assertThat(desk.refusal(new Account("B", Method.PORTFOLIO, BigDecimal.TEN)))
-                .contains("method");
-        assertThat(desk.send(new AccountChange("B", Method.PORTFOLIO, null))).isEqualTo(SAVED);
-        assertThat(desk.refusal(file)).contains("house_multiplier");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an old row that only changes terms is taken for a change back to them",
-            withExceptions = AssertionError.class)
-    void anOldChangeIsRefusedToo() {
-        desk.send(terms("X long_rate=0.3"));
-        desk.send(terms("X long_rate=0.5"));
-
-        assertThat(desk.send(terms("X long_rate=0.3"))).isEqualTo(REFUSED);
-    }
+    private final Desk desk = new Desk(
+            terms("X kind=stock price=50 long_rate=0.25"), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
 
     @ParameterizedTest
     @ValueSource(strings = {"Y group=B", "Y class=Y", "I group=A"})
@@ -163,48 +97,6 @@ class UnclearTermsTest {
         desk.tick("X", "69", 1);
 
         assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.SUSPECT_MARK);
-    }
-
-    @Test
-    void aRowWithAKindAndNoPriceMayGoBackToAnEarlierMargin() {
-        desk.send(terms("ES kind=future price=5000 multiplier=50 contract_margin=12000"));
-        desk.send(terms("ES kind=future contract_margin=11000"));
-
-        assertThat(desk.send(terms("ES kind=future contract_margin=12000"))).isEqualTo(SAVED);
-    }
-
-    @Test
-    void anAccountsRowWithCashOfZeroMayGoBackToAnEarlierMultiplier() {
-        Input raised = new AccountChange("B", Method.RULES, BigDecimal.ZERO, 2 * Decimals.ONE);
-        desk.send(raised);
-        desk.send(new AccountChange("B", Method.RULES, BigDecimal.ZERO, Decimals.ONE));
-
-        assertThat(desk.send(raised)).isEqualTo(SAVED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 1", "0, 2", "1, 1", "1, 2", "2, 2"})
-    void anOldFileDoesNotBringBackItsRatesAcrossSplits(int splitsBeforeTheChange, int splits) {
-        IntStream.range(0, splitsBeforeTheChange).forEach(this::split);
-        desk.send(terms("X long_rate=0.5"));
-        IntStream.range(splitsBeforeTheChange, splits).forEach(this::split);
-        restart(desk);
-
-        assertThat(desk.send(YESTERDAY)).isEqualTo(REFUSED);
-        assertThat(desk.send(terms("X long_rate=0.25"))).isEqualTo(SAVED);
-    }
-
-    private void split(int earlier) {
-        long timeNs = Duration.ofDays(30L * (earlier + 1)).toNanos();
-        assertThat(desk.send(new Split("actions", earlier + 1, "X", earlier + 2, 1, timeNs, timeNs + 1)))
-                .isEqualTo(SAVED);
-    }
-
-    @Test
-    void aLaterFileMayGoBackToTheOldRates() {
-        desk.send(terms("X long_rate=0.5"));
-
-        assertThat(desk.send(terms("X kind=stock price=52 long_rate=0.25"))).isEqualTo(SAVED);
     }
 
     @ParameterizedTest

@@ -29,6 +29,7 @@ public final class FirmOrder {
             case PriceConfirmation confirmation -> Optional.of(confirmation.instrument());
             case Dividend dividend -> Optional.of(dividend.instrument());
             case DisputedAction dispute -> Optional.of(dispute.instrument());
+            case TermsDoubt doubt -> Optional.of(doubt.instrument());
             case Alias alias -> Optional.of(alias.instrument());
             case Tick tick -> Optional.of(tick.instrument());
             default -> Optional.ofNullable(Subject.of(input)).map(Subject::name);

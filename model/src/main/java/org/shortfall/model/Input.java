@@ -33,6 +33,7 @@ public sealed interface Input {
             permits Alias,
                     CloseSource,
                     DisputedAction,
+                    TermsDoubt,
                     Dividend,
                     Expiry,
                     Instrument,

@@ -57,6 +57,7 @@ public enum InputKind {
     STATEMENT_ADJUSTMENT("StatementAdjustment", StatementAdjustment.class, V2, Role.ADMIN),
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
+    TERMS_DOUBT("terms-doubt", TermsDoubt.class, V5, Role.ADMIN),
     TICK("Tick", Tick.class, V1, Role.PRICES),
     UNBOOKED_AMENDMENT("unbooked-amendment", UnbookedAmendment.class, V5, Role.FILLS),
     UNBOOKED_REPORT("UnbookedReport", UnbookedReport.class, V2, Role.FILLS),

@@ -143,6 +143,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 true,
                 "a contract that it held was in doubt when it was forgotten: reconcile a later statement"),
         QUIET_PRICE(Flag.STALE, false, "its feed has not priced it for two weeks, and may have dropped it"),
+        OLD_TERMS(
+                Flag.INCOMPLETE,
+                true,
+                "a row that may be an old file's brought back an earlier term: send the right one, or confirm the instrument or dismiss the account's doubt"),
         TWO_GROUPS(Flag.INCOMPLETE, false, "the members of its class name two groups: make them agree"),
         HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it");
 

@@ -99,7 +99,7 @@ public enum RuleChange {
     // Terms.
     CLASSES_ARE_DEFINED(V5, "Stocks are in doubt while they share a class that names no instrument."),
     ONE_GROUP_FOR_A_CLASS(V5, "A class is in doubt while its members name two groups."),
-    REPLACED_RATES_STAY_REPLACED(V5, "An old file's row is refused if it would bring back a term that was replaced."),
+    RETURNS_TO_OLD_TERMS_ARE_FLAGGED(V5, "A whole row that brings back a replaced term flags those whom it concerns."),
     MIXED_SETTLEMENTS_ARE_STATED(V5, "An index option must state when it settles if others of its day may differ."),
     CONSISTENT_TERMS(V5, "Terms that contradict each other or the instrument's symbol are refused."),
 

@@ -44,6 +44,11 @@ public final class RecentKeys implements Section {
         return timesNs.size() > MOST ? timesNs.pollFirstEntry().getValue() : ABSENT;
     }
 
+    /** Says whether it was there. */
+    public boolean remove(long key) {
+        return timesNs.remove(key) != null;
+    }
+
     /** Drops the oldest keys while they are from before this time, and returns their latest time, or {@link #ABSENT}. */
     public long dropBefore(long timeNs) {
         long latestNs = ABSENT;

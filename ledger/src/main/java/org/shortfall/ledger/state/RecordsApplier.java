@@ -76,6 +76,7 @@ import org.shortfall.model.StrayAmendment;
 import org.shortfall.model.Subject;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
+import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
 import org.shortfall.model.UnbookedAmendment;
@@ -290,6 +291,7 @@ public final class RecordsApplier {
                 case Split split -> state.undated.judged(split, state.splits.take(split));
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
                 case DisputedAction dispute -> state.disputes.take(dispute);
+                case TermsDoubt doubt -> state.replacedRates.take(doubt);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
                 case SymbolChange change -> renamings.change(change);

@@ -26,6 +26,7 @@ import org.shortfall.model.SettledRange;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
+import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
@@ -78,6 +79,7 @@ final class Essentials {
             case OptionAdjustment adjustment -> has(known, NameSpace.INSTRUMENT, adjustment.instrument());
             case Dividend dividend -> has(known, NameSpace.INSTRUMENT, dividend.instrument());
             case DisputedAction dispute -> has(known, NameSpace.INSTRUMENT, dispute.instrument());
+            case TermsDoubt doubt -> has(known, NameSpace.INSTRUMENT, doubt.instrument());
             case SymbolChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
             case Alias alias -> has(known, NameSpace.INSTRUMENT, alias.instrument());
             default -> false;

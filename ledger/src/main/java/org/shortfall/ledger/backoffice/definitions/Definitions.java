@@ -70,6 +70,7 @@ public final class Definitions {
             Account old = state.accounts.terms(id, account.account());
             Long multiplier = account.houseMultiplier() == null ? old.houseMultiplier() : account.houseMultiplier();
             state.replacedRates.change(
+                    id,
                     old,
                     new Account(old.account(), account.method(), old.cash(), multiplier),
                     account.cash().signum() != 0 && state.openingCash.agrees(id, account.cash()));

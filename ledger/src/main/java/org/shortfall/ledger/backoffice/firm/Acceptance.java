@@ -20,6 +20,7 @@ import org.shortfall.model.PriceOverride;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
+import org.shortfall.model.TermsDoubt;
 import org.shortfall.protocol.IncludedAction;
 
 /** Gathers what the other shards must get of one batch of records: its firm-wide inputs that hold here. */
@@ -54,6 +55,7 @@ public final class Acceptance {
     public void add(Input input, Verdict verdict) {
         List<DisputedAction> disputes = state.disputes.takeNew();
         List<Dividend> madeSpecial = state.payer.takeMadeSpecial();
+        TermsDoubt ofTerms = state.replacedRates.takeNews();
         if (!toCarry) {
             return;
         }
@@ -69,6 +71,9 @@ public final class Acceptance {
         } else if (carried != null && !inputs.subList(from, inputs.size()).contains(carried)) {
             noteActionsIn(carried);
             inputs.add(carried);
+        }
+        if (ofTerms != null) {
+            inputs.add(ofTerms);
         }
         inputs.addAll(disputes);
         inputs.addAll(madeSpecial);

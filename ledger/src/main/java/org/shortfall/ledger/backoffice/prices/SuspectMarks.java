@@ -111,6 +111,7 @@ public final class SuspectMarks {
                     .forEach(cause -> state.doubts.endOnInstrument(id, cause));
             state.owedTerms.end(id);
             state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
+            state.doubts.endOnInstrument(id, Reason.Cause.OLD_TERMS);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
         String obstacle = endedNone && !state.propagation.isTaking() ? obstacleToConfirming(id) : null;

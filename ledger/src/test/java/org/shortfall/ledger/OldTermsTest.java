@@ -1,0 +1,236 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.ContractDesk.restart;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.OLD_TERMS;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Account;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
+import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Split;
+
+/** Rows that go back to earlier terms. Each is applied, and those that may be an old file's are flagged. */
+class OldTermsTest {
+    private static final String YESTERDAY = "X kind=stock price=50 long_rate=0.25";
+
+    private final Desk desk = new Desk(terms(YESTERDAY), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"X long_rate=0.5", "X kind=stock price=51 long_rate=0.5", "X kind=stock price=50 long_rate=0.5"})
+    void anOldFileIsFlaggedUntilTodaysIsLoadedAgain(String today) {
+        save(today);
+        restart(desk);
+
+        save(YESTERDAY);
+        assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("12500");
+        assertThat(desk.send(terms(YESTERDAY))).isEqualTo(DUPLICATE);
+        save("X short_rate=0.6");
+        restart(desk);
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+
+        save(today);
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void aTrueReturnIsConfirmed() {
+        save("X long_rate=0.5", YESTERDAY);
+
+        assertThat(desk.send(new PriceConfirmation("X", "kim", "the rise has ended", Desk.SECOND)))
+                .isEqualTo(SAVED);
+        assertThat(doubts(desk, "A")).isEmpty();
+
+        save("X long_rate=0.6", YESTERDAY);
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void aSecondOldFileDoesNotEndTheFlag() {
+        String second = "X kind=stock price=51 long_rate=0.3";
+        save(second, "X kind=stock price=52 long_rate=0.5", YESTERDAY, second);
+
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void theFlagStaysUntilEachTermIsMended() {
+        String file = "X kind=stock price=50 long_rate=0.25 short_rate=0.3";
+        save(file, "X long_rate=0.5 short_rate=0.6", file, "X long_rate=0.5");
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+
+        save("X short_rate=0.7");
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void aFileFromBeforeTheOpeningPriceChangedIsFlagged() {
+        save("X kind=stock price=51 long_rate=0.25", "X long_rate=0.5", YESTERDAY);
+
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void aDeskThatSendsWholeRowsMovesARateUpAndDown() {
+        for (int rate : new int[] {30, 50, 30, 90, 50, 10, 90, 30}) {
+            save("X kind=stock price=50 long_rate=0." + rate);
+            restart(desk);
+
+            assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo(BigDecimal.valueOf(500L * rate));
+            assertThat(doubts(desk, "A")).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"X long_rate=0.25", "X kind=stock long_rate=0.25", "X kind=stock price=52 long_rate=0.25"})
+    void aChangeOrALaterFileGoesBackWithNoFlag(String row) {
+        save("X long_rate=0.5", row);
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void anOptionsPriceAndVolatilityMayComeRoundAgain() {
+        String option = "C kind=call underlying=X strike=60 expiry=2040-01-20 ";
+        save(option + "price=2 volatility=0.3");
+        desk.send(new OpeningPosition("A", "", "C", 1));
+
+        save(option + "price=2.1 volatility=0.31", option + "price=2 volatility=0.3");
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "max_move=0.3, max_move=0.2",
+        "leverage=2, leverage=3",
+        "group=G offset=0.9, offset=0.1",
+        "liquid_quantity=900, liquid_quantity=9"
+    })
+    void anyOtherTermIsFlaggedWhateverElseHasChangedSince(String old, String changed) {
+        String file = "X kind=stock price=50 " + old;
+        save(file, "X " + changed, "X short_rate=0.6", file);
+
+        assertThat(desk.rig.margin("A").reasons())
+                .singleElement()
+                .matches(reason -> reason.cause() == OLD_TERMS
+                        && reason.detail().startsWith(changed.substring(0, changed.indexOf("="))));
+    }
+
+    @Test
+    void soIsAnAccountsMethodOrMultiplier() {
+        Input file = new AccountChange("B", Method.PORTFOLIO, BigDecimal.TEN, Decimals.ONE);
+        desk.send(file);
+        desk.send(new AccountChange("B", Method.RULES, null, 2 * Decimals.ONE));
+        restart(desk);
+
+        assertThat(desk.send(new Account("B", Method.PORTFOLIO, BigDecimal.TEN)))
+                .isEqualTo(SAVED);
+        assertThat(doubts(desk, "B")).containsExactly(OLD_TERMS);
+        desk.send(new AccountChange("B", Method.RULES, null));
+        assertThat(doubts(desk, "B")).isEmpty();
+
+        desk.send(new AccountChange("B", Method.PORTFOLIO, null));
+        assertThat(desk.send(file)).isEqualTo(SAVED);
+        restart(desk);
+        assertThat(doubts(desk, "B")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void anAccountsRowWithCashOfZeroGoesBackWithNoFlag() {
+        Input raised = new AccountChange("B", Method.RULES, BigDecimal.ZERO, 2 * Decimals.ONE);
+        desk.send(raised);
+        desk.send(new AccountChange("B", Method.RULES, BigDecimal.ZERO, Decimals.ONE));
+
+        assertThat(desk.send(raised)).isEqualTo(SAVED);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 1", "1, 2", "2, 2"})
+    void anOldFileIsFlaggedAcrossSplits(int splitsBeforeTheChange, int splits) {
+        IntStream.range(0, splitsBeforeTheChange).forEach(this::split);
+        save("X long_rate=0.5");
+        IntStream.range(splitsBeforeTheChange, splits).forEach(this::split);
+        restart(desk);
+
+        save(YESTERDAY);
+
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
+    }
+
+    @Test
+    void afterASplitALaterFileIsToldFromAnOldOne() {
+        split(0);
+        String first = "X kind=stock price=26 long_rate=0.5";
+        save(first, "X kind=stock price=27 long_rate=0.25");
+        restart(desk);
+        assertThat(doubts(desk, "A")).doesNotContain(OLD_TERMS);
+
+        save(first);
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyShardHasTheFlagAndLosesIt(boolean hasSplit) {
+        ShardPair shards = new ShardPair();
+        Input old = terms("X kind=stock price=100 long_rate=0.25");
+        shards.decide(10, old, terms("X long_rate=0.5"));
+        if (hasSplit) {
+            shards.decide(20, ContractDesk.split(1, 2, 1, 21, 20));
+        }
+        shards.carry();
+
+        shards.decide(30, old);
+        shards.carry();
+        assertThat(doubts(shards.first, "A")).contains(OLD_TERMS);
+        assertThat(doubts(shards.second, "A")).contains(OLD_TERMS);
+
+        shards.decide(40, terms("X long_rate=0.5"));
+        shards.carry();
+        assertThat(doubts(shards.second, "A")).doesNotContain(OLD_TERMS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an old row that only changes terms is taken for a change back to them",
+            withExceptions = AssertionError.class)
+    void anOldChangeIsNoticedToo() {
+        save("X long_rate=0.3", "X long_rate=0.5");
+
+        assertThat(desk.send(terms("X long_rate=0.3")) == REFUSED
+                        || !doubts(desk, "A").isEmpty())
+                .isTrue();
+    }
+
+    private void save(String... rows) {
+        for (String row : rows) {
+            assertThat(desk.send(terms(row))).as(row).isEqualTo(SAVED);
+        }
+    }
+
+    private void split(int earlier) {
+        long timeNs = Duration.ofDays(30L * (earlier + 1)).toNanos();
+        assertThat(desk.send(new Split("actions", earlier + 1, "X", earlier + 2, 1, timeNs, timeNs + 1)))
+                .isEqualTo(SAVED);
+    }
+}
