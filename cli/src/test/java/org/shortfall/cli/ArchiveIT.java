@@ -1,5 +1,7 @@
 package org.shortfall.cli;
 
+import java.nio.channels.FileChannel;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.cli.Shell.output;
 
@@ -32,15 +34,10 @@ class ArchiveIT {
 
     @Test
     void aDroppedPositionIsRecomputedFromTheArchive(@TempDir Path temp) throws Exception {
-        Path cluster = temp.resolve("cluster");
+        ClusterFolder folder = withArchive(temp);
+        Path cluster = folder.path();
         Path data = cluster.resolve("data/a1");
         Path archive = temp.resolve("archive/a1");
-        output("init", cluster, "--local", "--base-port", Topologies.freeBasePort());
-        Path config = cluster.resolve(ClusterFolder.CONFIG_FILE);
-        Files.writeString(config, "history_mib = 0\n" + Files.readString(config));
-        Files.writeString(config, "[archive]\nfolder = '" + archive.getParent() + "'\n", StandardOpenOption.APPEND);
-
-        ClusterFolder folder = ClusterFolder.open(cluster);
         List<Node> nodes = startWithFrequentSnapshots(folder);
         long early;
         try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
@@ -63,6 +60,45 @@ class ArchiveIT {
                 .contains("EARLY,123.00,");
         assertThat(output("recompute", archive, "--position", early)).contains("EARLY,123.00,");
         assertThat(output("recompute", data)).contains("EARLY,1123.00,");
+    }
+
+    @Test
+    void anArchiveThatHangsHoldsUpNoQuestionThatCanDoWithoutIt(@TempDir Path temp) throws Exception {
+        ClusterFolder folder = withArchive(temp);
+        List<Node> nodes = startWithFrequentSnapshots(folder);
+        Path identity = temp.resolve("archive/a1/identity");
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
+            client.submit(new Account("EARLY", Method.RULES, BigDecimal.valueOf(100)))
+                    .join();
+            long early = deposit(client, 1, 23).tag().position();
+            deposit(client, 2, 1000);
+            Shell.await("the archive", () -> Files.exists(identity));
+            // To open a pipe that nobody writes to takes for ever.
+            Files.delete(identity);
+            assertThat(new ProcessBuilder("mkfifo", identity.toString()).start().waitFor())
+                    .isZero();
+            try {
+                assertThat(output("get", "EARLY", "--at", early, "--site", "a", "--cluster", folder.path()))
+                        .contains("123.00");
+                assertThat(output("export", "--positions", "--site", "a", "--cluster", folder.path()))
+                        .isNotEmpty();
+            } finally {
+                FileChannel.open(identity, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                        .close();
+                Files.delete(identity);
+            }
+        } finally {
+            nodes.parallelStream().forEach(Node::close);
+        }
+    }
+
+    private static ClusterFolder withArchive(Path temp) throws IOException {
+        Path cluster = temp.resolve("cluster");
+        output("init", cluster, "--local", "--base-port", Topologies.freeBasePort());
+        Path config = cluster.resolve(ClusterFolder.CONFIG_FILE);
+        Files.writeString(config, "history_mib = 0\n" + Files.readString(config));
+        Files.writeString(config, "[archive]\nfolder = '" + temp.resolve("archive") + "'\n", StandardOpenOption.APPEND);
+        return ClusterFolder.open(cluster);
     }
 
     private static List<Node> startWithFrequentSnapshots(ClusterFolder folder) {

@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import org.shortfall.cluster.SlotTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -190,6 +191,38 @@ class ForkFilesIT {
     }
 
     @Test
+    void aParentThatLostTheirSharedPastDoesNotAnswerForIt() throws Exception {
+        long kept = openAccounts("B", 10);
+        Shell.await("the backup's node", () -> status("c1").position() >= kept);
+        cluster.output("backup", "c1", scratch.resolve("backup"));
+        long lost = openAccounts("C", 10);
+        reshardWhileStopped();
+        List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
+        both.forEach(this::start);
+        awaitReady(both);
+        SlotTable slots = ClusterFolder.open(cluster.path).config().slots();
+        String moved = IntStream.range(0, ACCOUNTS)
+                .mapToObj(i -> "A" + i)
+                .filter(name -> slots.shardOf(name) == 2)
+                .findFirst()
+                .orElseThrow();
+        assertThat(cluster.output("get", moved, "--at", lost)).contains("100.00");
+
+        for (String node : PARENT) {
+            lose(node);
+        }
+        Files.move(scratch.resolve("backup"), cluster.data("c1"));
+        PARENT.forEach(this::start);
+        attest("c1", "a1");
+        awaitReady(PARENT);
+        assertThat(openAccounts("D", 100)).isGreaterThan(lost);
+        Shell.Result refused = cluster.run("get", moved, "--at", lost);
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.toString()).contains("a recovery of shard 1 lost positions");
+        assertThat(cluster.output("get", moved, "--at", ACCOUNTS + 1)).contains("100.00");
+    }
+
+    @Test
     void aNewShardBeginsWhileASiteIsDark() throws Exception {
         reshardWhileStopped();
         PARENT.forEach(this::start);
@@ -222,6 +255,18 @@ class ForkFilesIT {
         assertThat(cluster.data("a2").resolve("fill-index/only-at-a1")).doesNotExist();
         List.of("b2", "c2").forEach(this::start);
         awaitReady(CHILD);
+    }
+
+    /** Returns the parent's position. */
+    private long openAccounts(String prefix, int count) throws Exception {
+        long before = status("a1").position();
+        cluster.load(
+                "accounts",
+                IntStream.range(0, count)
+                        .mapToObj(i -> prefix + i + ",1")
+                        .collect(Collectors.joining("\n", "account,cash\n", "")));
+        Shell.await("the new accounts", () -> status("a1").position() >= before + count / 4);
+        return status("a1").position();
     }
 
     private void reshardWhileStopped() {

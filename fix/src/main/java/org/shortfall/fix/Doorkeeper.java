@@ -1,5 +1,7 @@
 package org.shortfall.fix;
 
+import org.shortfall.client.Revocations;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -35,15 +37,19 @@ final class Doorkeeper implements IoFilterChainBuilder {
 
     private final Map<SessionID, DropCopy> sessions;
     private final Access access;
+    private final Revocations revocations;
     private final FixMetrics counts;
     private final @Nullable SslFilter tls;
 
     /** The connections that have shown no token yet, oldest first, with the time at which each began. */
     private final SequencedMap<IoSession, Long> strangers = new LinkedHashMap<>();
 
-    Doorkeeper(Map<SessionID, DropCopy> sessions, Access access, FixMetrics counts, @Nullable SSLContext context) {
+    private final Map<IoSession, Credential> guests = new ConcurrentHashMap<>();
+
+    Doorkeeper(Map<SessionID, DropCopy> sessions, Access access, Revocations revocations, FixMetrics counts, @Nullable SSLContext context) {
         this.sessions = sessions;
         this.access = access;
+        this.revocations = revocations;
         this.counts = counts;
         tls = context == null ? null : new SslFilter(context);
     }
@@ -59,8 +65,13 @@ final class Doorkeeper implements IoFilterChainBuilder {
         }
     }
 
-    /** Closes the strangers that have had their time. The oldest also give way, or a crowd could keep a counterparty out. */
     void tick() {
+        closeOverdue();
+        guests.values().forEach(Credential::review);
+    }
+
+    /** Closes the strangers that have had their time. The oldest also give way, or a crowd could keep a counterparty out. */
+    private void closeOverdue() {
         for (IoSession stranger; (stranger = takeOverdue()) != null; ) {
             turnAway(stranger, "it did not log on in time");
         }
@@ -83,28 +94,29 @@ final class Doorkeeper implements IoFilterChainBuilder {
 
     /** One connection. It sees whole messages. */
     private final class Visit extends IoFilterAdapter implements Framer.Listener {
-        private @Nullable Supplier<Grant> grant;
+        private @Nullable Credential credential;
         private @Nullable DropCopy dropCopy;
 
         @Override
         public void sessionOpened(NextFilter next, IoSession connection) {
             addStranger(connection);
             next.sessionOpened(connection);
-            tick();
+            closeOverdue();
         }
 
         @Override
         public void sessionClosed(NextFilter next, IoSession connection) {
             removeStranger(connection);
+            guests.remove(connection);
             next.sessionClosed(connection);
         }
 
         @Override
         public void messageReceived(NextFilter next, IoSession connection, Object message) throws InterruptedException {
-            if (grant == null) {
+            if (credential == null) {
                 removeStranger(connection);
             }
-            String refusal = grant == null ? refusalOfLogon((String) message) : refusalOfRevoked(grant.get());
+            String refusal = credential == null ? refusalOfLogon(connection, (String) message) : credential.refusal();
             if (refusal == null) {
                 requireNonNull(dropCopy).receiver().onMessage(new FixConnection(connection, next), (String) message);
             } else {
@@ -132,7 +144,7 @@ final class Doorkeeper implements IoFilterChainBuilder {
             turnAway(connection, Framer.TOO_LONG);
         }
 
-        private @Nullable String refusalOfLogon(String message) {
+        private @Nullable String refusalOfLogon(IoSession connection, String message) {
             if (!MessageUtils.isLogon(message)) {
                 return "its first message is not a Logon";
             }
@@ -152,14 +164,12 @@ final class Doorkeeper implements IoFilterChainBuilder {
             Grant held = claimed.get();
             Grant.Refusal ofRole = held.refusalOf(Role.FILLS);
             Grant.Refusal refusal = ofRole != null ? ofRole : held.holder().refusalOfSource(dropCopy.source());
-            grant = refusal == null ? claimed : null;
-            return refusal == null ? null : session.getTargetCompID() + " may not log on: " + refusal.message();
-        }
-
-        /** A session outlasts an election, during which the node can't be sure of any token. */
-        private static @Nullable String refusalOfRevoked(Grant now) {
-            Grant.Refusal refusal = now.refusalOf(Role.FILLS);
-            return refusal == null || refusal.cause() == Grant.Cause.UNDECIDED ? null : refusal.message();
+            if (refusal != null) {
+                return session.getTargetCompID() + " may not log on: " + refusal.message();
+            }
+            credential = new Credential(password, claimed, revocations);
+            guests.put(connection, credential);
+            return null;
         }
     }
 

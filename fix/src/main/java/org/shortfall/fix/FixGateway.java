@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.shortfall.client.Revocations;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -100,7 +101,7 @@ public final class FixGateway implements AutoCloseable {
         }
         ThreadedSocketAcceptor port = new ThreadedSocketAcceptor(
                 (id, _) -> requireNonNull(byId.get(id)).session(), settings, MOST_UNHANDLED_MESSAGES);
-        Doorkeeper doorkeeper = new Doorkeeper(byId, access, counts, tls);
+        Doorkeeper doorkeeper = new Doorkeeper(byId, access, new Revocations(shards().client()), counts, tls);
         port.setIoFilterChainBuilder(doorkeeper);
         repeat(doorkeeper::tick, TICK_MS);
         connectors.add(port);

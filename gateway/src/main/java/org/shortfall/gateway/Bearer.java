@@ -1,5 +1,7 @@
 package org.shortfall.gateway;
 
+import org.shortfall.client.Revocations;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.shortfall.cluster.Access;
@@ -59,6 +61,10 @@ final class Bearer {
     private CompletableFuture<?> askShards() {
         // A node that is cut off must go on saying so in its metrics.
         boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyTheNode;
-        return revocations.check(apiToken, needed != Role.READ || hasLapsed);
+        return revocations.isCleared(apiToken, needed != Role.READ || hasLapsed).thenAccept(isCleared -> {
+            if (!isCleared) {
+                throw HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal()));
+            }
+        });
     }
 }

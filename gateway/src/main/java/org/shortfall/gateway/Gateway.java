@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import org.shortfall.client.Revocations;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;

@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import org.shortfall.client.Revocations;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;

@@ -1,5 +1,10 @@
 package org.shortfall.node;
 
+import org.shortfall.storage.WatchedDisk;
+import org.shortfall.storage.History;
+import org.shortfall.storage.Disk;
+import java.util.function.Supplier;
+import java.time.Duration;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
@@ -26,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** A node's data folder on the real disk. */
 final class DataFolders {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(5);
 
     private DataFolders() {}
 
@@ -70,14 +76,18 @@ final class DataFolders {
                 });
     }
 
-    /** While the archive can't be read, the past is answered as far back as the node's own folder goes. */
-    static Audit history(ClusterFolder cluster, NodeConfig node) {
-        try {
-            return Audit.of(
-                    cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
-        } catch (StorageException _) {
-            return Audit.of(cluster.dataFolder(node), null);
-        }
+    /** While the archive fails or hangs, the past is answered as far back as the node's own folder goes. */
+    static Supplier<Audit> history(ClusterFolder cluster, NodeConfig node) {
+        Disk archive = cluster.archiveFolder(node)
+                .map(path -> new WatchedDisk(path.toString(), () -> FileDisk.readOnly(path), ARCHIVE_PATIENCE))
+                .orElse(null);
+        return () -> {
+            try {
+                return new Audit(History.open(FileDisk.readOnly(cluster.dataFolder(node)), archive));
+            } catch (StorageException _) {
+                return Audit.of(cluster.dataFolder(node), null);
+            }
+        };
     }
 
     static ForkCopy forkCopy(ClusterFolder cluster, NodeConfig node) {

@@ -13,8 +13,8 @@ import org.shortfall.model.Version;
  * Firm-wide inputs that another shard has accepted. A shard takes each origin's batches once, by their numbers, and its
  * receipt's number is that of the last one that it has taken.
  *
- * @param number greater than that of the origin's last batch, and no less than the microsecond at which it was accepted. So
- *     a shard that has lost the end of its journal in a disaster does not use a number again
+ * @param number greater than that of the origin's last batch, and no less than the microsecond at which it was accepted. A
+ *     recovery moves it further on, so a shard that has lost the end of its journal does not use a number again
  * @param after the batch that must be taken first, or 0 if the origin has no earlier one left to send
  * @param version what the inputs meant at their origin. They wait until they would mean the same here
  * @param acceptedMicros when its origin accepted it. Before version 5 that is the number, which a fast clock leaves ahead

@@ -185,6 +185,9 @@ public sealed interface Query<R> {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record PostingsAfter(long cutOffNs, long position, byte[] accounts) implements Heavy<byte[]> {}
 
+    /** For a forked shard. */
+    record Recoveries() implements Command<Lineage> {}
+
     /** For another shard. */
     record Undefined() implements Command<WaitingAccounts> {}
 

@@ -1,5 +1,7 @@
 package org.shortfall.replica.files;
 
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,7 +63,7 @@ public final class Forks {
     private volatile List<Fork> tables = List.of();
     private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
             CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
-    private volatile BiFunction<Integer, Query.PostingsAfter, byte[]> parentsHistory = (shard, _) -> {
+    private volatile BiFunction<Integer, Query<?>, Object> parentsHistory = (shard, _) -> {
         throw new StorageException("there is no way to shard " + shard);
     };
     private volatile @Nullable Birth birth;
@@ -108,7 +110,7 @@ public final class Forks {
     }
 
     /** A replay of the past reads on in the parent's history through {@code read}, which blocks as its files do. Safe on any thread. */
-    public void readParentsHistoryBy(BiFunction<Integer, Query.PostingsAfter, byte[]> read) {
+    public void readParentsHistoryBy(BiFunction<Integer, Query<?>, Object> read) {
         parentsHistory = read;
     }
 
@@ -264,7 +266,12 @@ public final class Forks {
         if (origin == null || passed == null) {
             return false;
         }
-        var _ = passed.whenComplete((result, failure) -> {
+        // A time's position is known only if the next one is shared too.
+        CompletableFuture<?> checked = passed.handle((result, _) -> result instanceof Tag tag ? tag.position() + 1 : lastPositionOf(query))
+                .thenCompose(needed -> ask(origin.parent(), new Query.Recoveries())
+                        .thenAccept(parents -> requireShared(origin, ledger, needed, parents)))
+                .thenCompose(_ -> passed);
+        var _ = checked.whenComplete((result, failure) -> {
             if (failure == null) {
                 reply.succeed(result);
             } else {
@@ -280,6 +287,15 @@ public final class Forks {
         return true;
     }
 
+    /** Ask the parent for its lineage after it has answered, so that no recovery can come between. */
+    private static void requireShared(Ownership.Origin origin, Ledger ledger, long position, Lineage parents) {
+        long shared = parents.lastSharedWith(ledger.recoveries().lineage());
+        if (Math.min(position, origin.position()) > shared) {
+            throw new StorageException("a recovery of shard %d lost positions %d to %d, which were this shard's past too"
+                    .formatted(origin.parent(), shared + 1, origin.position()));
+        }
+    }
+
     /** Null for a shard that was not forked from another. */
     public @Nullable Parent parentOf(Ledger ledger) {
         Ownership.Origin origin = ledger.ownership().origin();
@@ -287,7 +303,10 @@ public final class Forks {
                 ? null
                 : new Parent(origin.position(), query -> {
                     try {
-                        return parentsHistory.apply(origin.parent(), query);
+                        byte[] postings = query.resultType().cast(parentsHistory.apply(origin.parent(), query));
+                        requireShared(origin, ledger, query.position(), (Lineage)
+                                parentsHistory.apply(origin.parent(), new Query.Recoveries()));
+                        return postings;
                     } catch (CompletionException e) {
                         throw new StorageException(
                                 "the cut-off is from before this shard was forked from shard %d, which says: %s"

@@ -135,6 +135,7 @@ public final class Queries {
             case Query.Undefined _ ->
                 ledger.withLookAlikes(alikes ->
                         call.<WaitingAccounts>fromApplyThread(list -> list).accept(alikes.own()));
+            case Query.Recoveries _ -> call.finish(ledger.recoveries()::lineage);
             case Query.Founding founding -> forks.found(founding, ledger, call.reply);
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->

@@ -54,7 +54,7 @@ public final class ShardRoom {
     private volatile @Nullable Failure refusal;
     private volatile boolean takesSplits = true;
     private String logged = "";
-    private boolean twoHaveRoom;
+    private volatile boolean twoHaveRoom;
     private boolean wasLeftBehind;
 
     /** {@code onShortage} runs each time that the shard begins to turn inputs away. */
@@ -98,9 +98,15 @@ public final class ShardRoom {
 
     /** Why these inputs should go no further in this process, whichever shard they are for. Safe on any thread. */
     public Optional<String> lackOfOwnRoom(List<Input> inputs, NameIds known) {
-        return heap.isFull() && !Essentials.include(inputs, known)
-                ? Optional.of(full("heap", names.get(self)).message())
-                : Optional.empty();
+        boolean othersHaveRoom = twoHaveRoom;
+        // Until it steps aside it is ready, so callers are sent here.
+        if (!(othersHaveRoom ? heap.isEatingIntoReserve() : heap.isFull()) || Essentials.include(inputs, known)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                othersHaveRoom
+                        ? "the heap is nearly full at %s, so it has stepped aside: use another node".formatted(names.get(self))
+                        : full("heap", names.get(self)).message());
     }
 
     /** A snapshot frees the journal before it, in memory and on disk. Safe on any thread. */

@@ -1,5 +1,7 @@
 package org.shortfall.replica.room;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -120,6 +122,24 @@ class ShardRoomTest {
         assertThat(full.room.mustPause(false)).as("with inputs left to apply").isTrue();
         assertThat(full.room.mustPause(true)).isTrue();
         assertThat(full.room.mustPause(true)).as("in a shard that is full").isFalse();
+    }
+
+    @Test
+    void aNodePassesInputsOnUntilItStepsAsideOrItsShardIsFull() {
+        Member full = members.get(2);
+        Supplier<Optional<String>> refusal = () -> full.room.lackOfOwnRoom(List.of(FILL), (_, _) -> 0);
+        full.liveBytes = 3100 * MIB;
+        review(members);
+        assertThat(refusal.get()).isEmpty();
+
+        full.liveBytes = 3400 * MIB;
+        assertThat(full.room.mustPause(true)).isTrue();
+        assertThat(refusal.get()).hasValue("the heap is nearly full at c1, so it has stepped aside: use another node");
+
+        full.liveBytes = 3100 * MIB;
+        members.get(1).liveBytes = 3100 * MIB;
+        review(members);
+        assertThat(refusal.get()).hasValueSatisfying(why -> assertThat(why).contains("the shard takes only prices"));
     }
 
     @Test

@@ -104,7 +104,7 @@ public final class Propagation implements Section {
         return undeliveredInputs >= MOST_INPUTS;
     }
 
-    void accept(int shard, long timeNs, Version version, List<Input> inputs, List<IncludedAction> included) {
+    void accept(int shard, long leastNumber, long timeNs, Version version, List<Input> inputs, List<IncludedAction> included) {
         for (int from = 0; from < inputs.size(); from += Records.MAX_INPUTS) {
             List<Input> batch = inputs.subList(from, Math.min(inputs.size(), from + Records.MAX_INPUTS));
             long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);
@@ -113,7 +113,8 @@ public final class Propagation implements Section {
                     .filter(action -> action.input() >= first && action.input() < first + batch.size())
                     .map(action -> action.ofInput(action.input() - first))
                     .toList();
-            keep(new Carried(shard, Math.max(accepted + 1, micros), accepted, version, micros, batch, inBatch));
+            long number = Math.max(Math.max(accepted + 1, micros), leastNumber);
+            keep(new Carried(shard, number, accepted, version, micros, batch, inBatch));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.protocol.service.Lineage;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.shortfall.ledger.backoffice.flags.Gaps;
@@ -19,8 +20,11 @@ public final class Recoveries implements Section {
     /** Far more than a leader can cut. */
     private static final long EPOCHS_A_SECOND = 10_000;
 
+    /** It puts a second of this century past every microsecond that a clock can show. */
+    private static final long BATCHES_A_SECOND = 1 << 28;
+
     private final Sections state;
-    private final List<Long> ids = new CopyOnWriteArrayList<>();
+    private final List<Lineage.Recovery> all = new CopyOnWriteArrayList<>();
     private volatile boolean open;
 
     public Recoveries(Sections state) {
@@ -34,22 +38,31 @@ public final class Recoveries implements Section {
             state.ownership.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
             open = true;
-            ids.add(restoration.id());
+            all.add(new Lineage.Recovery(restoration.id(), state.progress.position()));
         }
     }
 
     public boolean has(long id) {
-        return ids.contains(id);
+        return all.stream().anyMatch(recovery -> recovery.id() == id);
     }
 
     /** Two states are of one history only if these are the same, or if the earlier one's lead up to the later one's. */
     public List<Long> ids() {
-        return List.copyOf(ids);
+        return all.stream().map(Lineage.Recovery::id).toList();
+    }
+
+    public Lineage lineage() {
+        return new Lineage(List.copyOf(all));
     }
 
     /** Later than any epoch of a history that was lost, so that no tag names two states. */
     public long leastEpoch() {
-        return ids.isEmpty() ? 0 : ids.getLast() * EPOCHS_A_SECOND;
+        return all.isEmpty() ? 0 : all.getLast().id() * EPOCHS_A_SECOND;
+    }
+
+    /** Later than any firm-wide batch of a history that was lost, however fast its clocks were. */
+    long leastBatch() {
+        return all.isEmpty() ? 0 : all.getLast().id() * BATCHES_A_SECOND;
     }
 
     /** Whether inputs that were lost may still be missing. */
@@ -67,12 +80,12 @@ public final class Recoveries implements Section {
     @Override
     public Items freeze() {
         boolean isOpen = open;
-        return Items.of(ids(), (id, out) -> out.i64(id).bool(isOpen));
+        return Items.of(List.copyOf(all), (each, out) -> out.i64(each.id()).varint(each.lastKept()).bool(isOpen));
     }
 
     @Override
     public void restore(ByteReader item) {
-        ids.add(item.i64());
+        all.add(new Lineage.Recovery(item.i64(), item.varint()));
         open = item.bool();
     }
 }

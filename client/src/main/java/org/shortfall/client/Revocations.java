@@ -1,25 +1,21 @@
-package org.shortfall.gateway;
+package org.shortfall.client;
 
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.shortfall.client.Consistency;
-import org.shortfall.client.ShortfallClient;
-import org.shortfall.model.Grant;
 import org.shortfall.model.IssueToken;
 import org.shortfall.protocol.service.Query;
 
 /**
- * A gateway reaches other nodes in its own name. So while its node may have missed a revocation, it asks the shards about
- * a caller's token before it passes anything on.
+ * An HTTP or FIX gateway reaches other nodes in its own name. So while its node may have missed a revocation, it asks the shards about
+ * a caller's token.
  */
-record Revocations(ShortfallClient anySite) {
+public record Revocations(ShortfallClient anySite) {
     /** A shard that says nothing for this long is not waited for, as it could not serve the call either. */
     private static final long PATIENCE_MS = 1000;
 
-    /** Fails if any shard has revoked the token. It may also need some shard's leader to have said that it has not. */
-    CompletableFuture<?> check(String apiToken, boolean needsLeader) {
+    /** False if any shard has revoked the token. With {@code needsLeader}, it fails unless some shard's leader has answered. */
+    public CompletableFuture<Boolean> isCleared(String apiToken, boolean needsLeader) {
         Query.Revoked query = new Query.Revoked(IssueToken.hashOf(apiToken));
         Consistency consistency = needsLeader ? Consistency.CONFIRMED : Consistency.STALE_OK;
         CompletableFuture<Boolean> cleared = new CompletableFuture<>();
@@ -29,7 +25,7 @@ record Revocations(ShortfallClient anySite) {
                         1, anySite.cluster().shardCount())
                 .mapToObj(shard -> anySite.query(shard, query, consistency).thenAccept(revoked -> {
                     if (revoked.value()) {
-                        cleared.completeExceptionally(HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal())));
+                        cleared.complete(false);
                     }
                     heard.complete(true);
                 }))

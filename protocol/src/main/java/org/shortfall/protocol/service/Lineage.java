@@ -1,0 +1,19 @@
+package org.shortfall.protocol.service;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The recoveries that a journal has been through, oldest first. After each, it uses the lost positions again. */
+public record Lineage(List<Recovery> recoveries) {
+    /** One recovery, and the last position that it did not lose. */
+    public record Recovery(long id, long lastKept) {}
+
+    /** For two journals that began as one: no later position can mean the same in both. */
+    public long lastSharedWith(Lineage other) {
+        return Stream.concat(recoveries.stream(), other.recoveries.stream())
+                .filter(each -> recoveries.contains(each) != other.recoveries.contains(each))
+                .mapToLong(Recovery::lastKept)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+}
