@@ -1,11 +1,11 @@
 package org.shortfall.cli;
 
-import java.nio.channels.FileChannel;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.cli.Shell.output;
 
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

@@ -1,6 +1,5 @@
 package org.shortfall.cli;
 
-import org.shortfall.cluster.SlotTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.SlotTable;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
@@ -219,7 +219,8 @@ class ForkFilesIT {
         Shell.Result refused = cluster.run("get", moved, "--at", lost);
         assertThat(refused.exitCode()).isNotZero();
         assertThat(refused.toString()).contains("a recovery of shard 1 lost positions");
-        assertThat(cluster.output("get", moved, "--at", ACCOUNTS + 1)).contains("100.00");
+        assertThat(cluster.output("get", moved, "--at", ACCOUNTS + 1, "--site", "c"))
+                .contains("100.00");
     }
 
     @Test

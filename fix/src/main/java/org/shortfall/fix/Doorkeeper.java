@@ -1,13 +1,12 @@
 package org.shortfall.fix;
 
-import org.shortfall.client.Revocations;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
@@ -16,6 +15,7 @@ import org.apache.mina.core.filterchain.IoFilterChainBuilder;
 import org.apache.mina.core.session.IoSession;
 import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Revocations;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Role;
@@ -46,7 +46,12 @@ final class Doorkeeper implements IoFilterChainBuilder {
 
     private final Map<IoSession, Credential> guests = new ConcurrentHashMap<>();
 
-    Doorkeeper(Map<SessionID, DropCopy> sessions, Access access, Revocations revocations, FixMetrics counts, @Nullable SSLContext context) {
+    Doorkeeper(
+            Map<SessionID, DropCopy> sessions,
+            Access access,
+            Revocations revocations,
+            FixMetrics counts,
+            @Nullable SSLContext context) {
         this.sessions = sessions;
         this.access = access;
         this.revocations = revocations;

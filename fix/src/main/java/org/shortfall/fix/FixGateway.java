@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.client.Revocations;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Revocations;
 import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;

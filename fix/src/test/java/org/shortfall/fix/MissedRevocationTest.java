@@ -22,8 +22,9 @@ class MissedRevocationTest {
     @Test
     void aSessionOutlastsItsNodesShardUntilAnotherRevokesItsToken(@TempDir Path folder) throws Exception {
         try (FixCluster cluster = new FixCluster(folder, false, List.of(VENUE), 2);
-                ShortfallClient admin = ShortfallClient.open(ClientOptions.of(cluster.folder, "b", cluster.folder.adminToken())
-                        .withTimeout(Duration.ofSeconds(5)))) {
+                ShortfallClient admin =
+                        ShortfallClient.open(ClientOptions.of(cluster.folder, "b", cluster.folder.adminToken())
+                                .withTimeout(Duration.ofSeconds(5)))) {
             cluster.moveGateway("a2");
             String account = IntStream.range(0, 100)
                     .mapToObj(i -> "A" + i)
@@ -39,7 +40,8 @@ class MissedRevocationTest {
                 venue.send(buy.fill("1", 1, "49"));
                 venue.awaitSaved();
                 List.of("b2", "c2").forEach(node -> cluster.nodes.remove(node).close());
-                FixCluster.await(() -> cluster.nodes.get("a2").access().grantOf(token).get().mayMissRevocation());
+                FixCluster.await(() ->
+                        cluster.nodes.get("a2").access().grantOf(token).get().mayMissRevocation());
                 venue.send(buy.fill("2", 1, "49"));
                 FixCluster.await(() -> cluster.margin(account).equity().intValue() == 2);
 

@@ -1,9 +1,9 @@
 package org.shortfall.gateway;
 
-import org.shortfall.client.Revocations;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.shortfall.client.Revocations;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Holder;

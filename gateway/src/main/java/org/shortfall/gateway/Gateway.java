@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import org.shortfall.client.Revocations;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Revocations;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;

@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import org.shortfall.client.Revocations;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -13,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.shortfall.client.Revocations;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Role;

@@ -39,6 +39,7 @@ class RecoveredBatchesTest {
         recovered.decide(NOW + 70, Rows.terms("X long_rate=0.7"));
         recovered.first.rig.ledger.propagation().toSend(0).forEach(lost.second.rig::apply);
 
-        assertThat(lost.second.listing("X").terms()).isEqualTo(recovered.first.listing("X").terms());
+        assertThat(lost.second.listing("X").terms())
+                .isEqualTo(recovered.first.listing("X").terms());
     }
 }

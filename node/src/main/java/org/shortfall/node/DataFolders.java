@@ -1,10 +1,5 @@
 package org.shortfall.node;
 
-import org.shortfall.storage.WatchedDisk;
-import org.shortfall.storage.History;
-import org.shortfall.storage.Disk;
-import java.util.function.Supplier;
-import java.time.Duration;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
@@ -13,18 +8,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Disk;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.ForkCopy;
+import org.shortfall.storage.History;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
+import org.shortfall.storage.WatchedDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

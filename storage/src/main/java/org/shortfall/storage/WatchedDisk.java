@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 
 /** Reads a folder that may hang, as on a dead mount. A call that takes too long fails, and so does every other until that one ends. */
 public final class WatchedDisk implements Disk {
-    private static final Executor CALLS =
-            Executors.newCachedThreadPool(Thread.ofPlatform().name("watched-disk").daemon().factory());
+    private static final Executor CALLS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("watched-disk").daemon().factory());
 
     private final String name;
     private final Supplier<Disk> folder;

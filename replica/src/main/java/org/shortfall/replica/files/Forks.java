@@ -1,7 +1,5 @@
 package org.shortfall.replica.files;
 
-import org.shortfall.model.Tag;
-import org.shortfall.protocol.service.Lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,10 +17,12 @@ import org.shortfall.consensus.Sequencer;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.ForkFileList;
+import org.shortfall.protocol.service.Lineage;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
@@ -267,7 +267,8 @@ public final class Forks {
             return false;
         }
         // A time's position is known only if the next one is shared too.
-        CompletableFuture<?> checked = passed.handle((result, _) -> result instanceof Tag tag ? tag.position() + 1 : lastPositionOf(query))
+        CompletableFuture<?> checked = passed.handle(
+                        (result, _) -> result instanceof Tag tag ? tag.position() + 1 : lastPositionOf(query))
                 .thenCompose(needed -> ask(origin.parent(), new Query.Recoveries())
                         .thenAccept(parents -> requireShared(origin, ledger, needed, parents)))
                 .thenCompose(_ -> passed);
@@ -291,8 +292,9 @@ public final class Forks {
     private static void requireShared(Ownership.Origin origin, Ledger ledger, long position, Lineage parents) {
         long shared = parents.lastSharedWith(ledger.recoveries().lineage());
         if (Math.min(position, origin.position()) > shared) {
-            throw new StorageException("a recovery of shard %d lost positions %d to %d, which were this shard's past too"
-                    .formatted(origin.parent(), shared + 1, origin.position()));
+            throw new StorageException(
+                    "a recovery of shard %d lost positions %d to %d, which were this shard's past too"
+                            .formatted(origin.parent(), shared + 1, origin.position()));
         }
     }
 

@@ -105,7 +105,8 @@ public final class ShardRoom {
         }
         return Optional.of(
                 othersHaveRoom
-                        ? "the heap is nearly full at %s, so it has stepped aside: use another node".formatted(names.get(self))
+                        ? "the heap is nearly full at %s, so it has stepped aside: use another node"
+                                .formatted(names.get(self))
                         : full("heap", names.get(self)).message());
     }
 

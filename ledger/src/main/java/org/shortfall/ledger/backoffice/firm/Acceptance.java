@@ -189,7 +189,13 @@ public final class Acceptance {
 
     /** Returns the batch that every shard must have before the inputs are acknowledged, or 0. */
     public long finish() {
-        state.propagation.accept(shard, state.recoveries.leastBatch(), state.calendar.bodyNs(), state.versions.active(), inputs, included);
+        state.propagation.accept(
+                shard,
+                state.recoveries.leastBatch(),
+                state.calendar.bodyNs(),
+                state.versions.active(),
+                inputs,
+                included);
         return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.propagation.accepted() : 0;
     }
 

@@ -104,7 +104,13 @@ public final class Propagation implements Section {
         return undeliveredInputs >= MOST_INPUTS;
     }
 
-    void accept(int shard, long leastNumber, long timeNs, Version version, List<Input> inputs, List<IncludedAction> included) {
+    void accept(
+            int shard,
+            long leastNumber,
+            long timeNs,
+            Version version,
+            List<Input> inputs,
+            List<IncludedAction> included) {
         for (int from = 0; from < inputs.size(); from += Records.MAX_INPUTS) {
             List<Input> batch = inputs.subList(from, Math.min(inputs.size(), from + Records.MAX_INPUTS));
             long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);

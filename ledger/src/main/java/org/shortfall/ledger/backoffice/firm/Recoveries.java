@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import org.shortfall.protocol.service.Lineage;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.shortfall.ledger.backoffice.flags.Gaps;
@@ -11,6 +10,7 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.service.Lineage;
 
 /**
  * The recoveries that this journal has been through. Nothing says what one lost, so it ends every API token, as a revocation may be
@@ -80,7 +80,9 @@ public final class Recoveries implements Section {
     @Override
     public Items freeze() {
         boolean isOpen = open;
-        return Items.of(List.copyOf(all), (each, out) -> out.i64(each.id()).varint(each.lastKept()).bool(isOpen));
+        return Items.of(
+                List.copyOf(all),
+                (each, out) -> out.i64(each.id()).varint(each.lastKept()).bool(isOpen));
     }
 
     @Override
