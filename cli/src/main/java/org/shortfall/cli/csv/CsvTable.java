@@ -35,6 +35,7 @@ public final class CsvTable {
     private Numbers numbers;
     private Dates dates;
     private Ids ids;
+    private Widths widths;
     private UnreadColumns unread;
 
     /**
@@ -147,6 +148,7 @@ public final class CsvTable {
             Trailer trailer = Trailer.in(cells, line, header);
             if (trailer == null || isData(trailer)) {
                 Row plain = new Row(cells, header, numbers, dates, ids, nowNs);
+                widths.check(cells);
                 if (lots.isLot(plain)) {
                     return;
                 }
@@ -224,10 +226,14 @@ public final class CsvTable {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
         dates = new Dates(spelling, nowNs);
         ids = new Ids(spelling.exactIds());
+        widths = new Widths(header);
     }
 
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */
     public boolean needsAnotherReading() {
-        return numbers.needAnotherReading() || dates.needAnotherReading() || ids.needAnotherReading();
+        return numbers.needAnotherReading()
+                || dates.needAnotherReading()
+                || ids.needAnotherReading()
+                || widths.needAnotherReading();
     }
 }

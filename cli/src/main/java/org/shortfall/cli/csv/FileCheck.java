@@ -18,7 +18,6 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.StatedTerms;
-import org.shortfall.model.Trade;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
@@ -40,7 +39,7 @@ public final class FileCheck {
     private final Set<String> holders = ConcurrentHashMap.newKeySet();
     private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
 
-    /** One for each account and instrument is enough. */
+    /** One for each account, instrument and claim is enough. */
     private final Map<List<String>, StatedTerms> statedTerms = new ConcurrentHashMap<>();
 
     private List<Reading> readings = List.of();
@@ -110,7 +109,7 @@ public final class FileCheck {
         return List.copyOf(unknownTimes);
     }
 
-    /** What to send ahead of the trades that state a currency for an instrument that is not defined yet. */
+    /** What to send ahead of the rows that state a currency or a multiplier for an instrument that is not defined yet. */
     public List<StatedTerms> statedTerms() {
         return List.copyOf(statedTerms.values());
     }
@@ -208,12 +207,10 @@ public final class FileCheck {
                 holders.add(position.account());
             }
             row.unknownTime(input).ifPresent(unknownTimes::add);
-            StatedTerms stated = input instanceof Trade trade && row instanceof QualifiedRow qualified
-                    ? qualified.statedTerms(trade)
-                    : null;
+            StatedTerms stated = row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : null;
             if (stated != null) {
                 statedTerms.merge(
-                        List.of(stated.account(), stated.instrument()),
+                        List.of(stated.account(), stated.instrument(), stated.terms()),
                         stated,
                         BinaryOperator.minBy(Comparator.comparing(StatedTerms::id)));
             }

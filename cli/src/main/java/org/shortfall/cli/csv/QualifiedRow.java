@@ -10,13 +10,15 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
-import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Directory;
@@ -57,12 +59,33 @@ final class QualifiedRow implements Fields {
         if (row.header().hasSide() && isPositiveByDefault()) {
             throw new InvalidInputException("side is empty, and " + row.header().figure() + " has no minus");
         }
+        requireOneSignBesideSide();
         String headed = row.header().fixed().get(HeadingUnits.CURRENCY);
         if (headed != null && !Denomination.of(headed).equals(Denomination.of(row.cell(CURRENCY)))) {
             throw new InvalidInputException(
                     "the row's currency is '%s', but a heading says %s".formatted(row.cell(CURRENCY), headed));
         }
         new StatedValue(this).check();
+    }
+
+    /** Some files give every sale or debit a minus beside its side, and others only one that is reversed. */
+    private void requireOneSignBesideSide() {
+        String figure = row.header().figure();
+        if (!row.has(Directions.COLUMN)
+                || !row.has(figure)
+                || isPaired(figure)
+                || signOf(row.cell(Directions.COLUMN)) >= 0) {
+            return;
+        }
+        int written = (figure.equals("quantity") ? count(figure) : money(figure)).signum();
+        if (written > 0 && Numbers.saysCreditOrDebit(row.cell(figure))) {
+            throw new InvalidInputException("%s '%s' is a credit, but side is '%s'"
+                    .formatted(figure, row.cell(figure), row.cell(Directions.COLUMN)));
+        } else if (written != 0 && !row.numbers().isTheSignOfShorts(written)) {
+            throw new InvalidInputException(
+                    "%s '%s' has another sign than others beside side '%s', so one could be a reversal: give that the opposite side"
+                            .formatted(figure, row.cell(figure), row.cell(Directions.COLUMN)));
+        }
     }
 
     /** Whether the row adds to the account only because nothing says otherwise. */
@@ -176,6 +199,13 @@ final class QualifiedRow implements Fields {
         Instrument defined = instrument();
         BigDecimal ticks = isQuote ? ThirtySeconds.read(column, number, kind(), defined) : null;
         BigDecimal value = ticks != null ? ticks : row.numbers().decimal(column, number);
+        Denomination units = mark != null && row.header().definesTerms() ? unitsOfStock(column, defined) : null;
+        if (mark != null && units != null && units.inHundredths()) {
+            Denomination written = Denomination.of(mark.codeNear(units.currency()));
+            if (written.currency().equals(units.currency())) {
+                return Decimals.of(column, written.in(units, value));
+            }
+        }
         if (row.header().definesTerms() || !has(INSTRUMENT)) {
             requireIn(ownCurrency(), column, mark);
             return Decimals.of(column, value);
@@ -200,23 +230,67 @@ final class QualifiedRow implements Fields {
                 currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
     }
 
-    /** What the shard must compare with the definition that this row's trade waits for, if anything. */
-    @Nullable
-    StatedTerms statedTerms(Trade trade) {
-        if (unchecked == null) {
+    /** What a row of terms marks its stock's price or its option's strike in. Null for any other figure. */
+    private @Nullable Denomination unitsOfStock(String column, @Nullable Instrument defined) {
+        if (column.equals("strike")) {
+            String name = row.has("underlying") ? name("underlying") : defined == null ? null : defined.underlying();
+            Instrument underlying = name == null ? null : directory.find(name);
+            return underlying == null || underlying.kind() != Kind.STOCK ? null : Denomination.of(underlying);
+        } else if (!column.equals("price") || kind() != Kind.STOCK) {
             return null;
         }
-        ExecutionId id = switch (trade) {
+        return Denomination.ofStock(
+                ownCurrency(),
+                row.has("multiplier")
+                        ? row.count("multiplier")
+                        : defined == null
+                                ? BigDecimal.ONE
+                                : defined.exactMultiplier().toBigDecimal());
+    }
+
+    /** What the shard must compare with the definition that this row's trade or position waits for, if anything. */
+    @Nullable
+    StatedTerms statedTerms(Input input) {
+        if (!statesTermsOfUndefined()) {
+            return null;
+        }
+        ExecutionId id = switch (input) {
             case Execution execution -> execution.id();
             case Fill fill ->
-                new ExecutionId(
+                idOf(
                         fill.source(),
-                        LocalDate.ofInstant(Times.toInstant(fill.timeNs()), ZoneOffset.UTC),
+                        fill.timeNs(),
                         Long.toString(fill.sequence()),
                         fill.account(),
-                        fill.exactQuantity().signum() < 0 ? Side.SELL : Side.BUY);
+                        fill.exactQuantity());
+            case OpeningPosition held ->
+                idOf("opening", nowNs(), held.instrument(), held.account(), held.exactQuantity());
+            default -> null;
         };
-        return new StatedTerms(id, trade.instrument(), Claims.of(unchecked));
+        if (id == null) {
+            return null;
+        }
+        BigDecimal multiplier = new StatedValue(this).multiplier();
+        String claims = ((unchecked == null ? "" : Claims.of(unchecked))
+                        + (multiplier == null ? "" : " " + Claims.withMultiplier(multiplier)))
+                .strip();
+        return claims.isEmpty() ? null : new StatedTerms(id, name(INSTRUMENT), claims);
+    }
+
+    private boolean statesTermsOfUndefined() {
+        return (unchecked != null
+                        || row.header().qualifies(Qualifier.VALUE.column())
+                        || row.header().describesContracts())
+                && instrument() == null;
+    }
+
+    private static ExecutionId idOf(String source, long timeNs, String number, String account, Quantity quantity) {
+        return new ExecutionId(
+                source,
+                LocalDate.ofInstant(Times.toInstant(timeNs), ZoneOffset.UTC),
+                number,
+                account,
+                quantity.signum() < 0 ? Side.SELL : Side.BUY);
     }
 
     private boolean isPerShare(String column) {

@@ -9,6 +9,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.rows.RowKind;
 
@@ -25,19 +26,20 @@ record StatedValue(QualifiedRow row) {
         BigDecimal signed = stated();
         Instrument defined = signed == null ? null : row.instrument();
         // A future has no value of its own, so many files give it none.
-        if (signed == null || defined == null || (defined.kind() == Kind.FUTURE && signed.signum() == 0)) {
+        boolean isFuture = defined != null && defined.kind() == Kind.FUTURE;
+        if (signed == null || (isFuture && signed.signum() == 0)) {
             return;
         }
-        if (defined.kind() != Kind.FUTURE && signed.signum() != 0 && row.isPositiveByDefault()) {
+        if (!isFuture && signed.signum() != 0 && row.isPositiveByDefault()) {
             requireNoHiddenSale(signed.signum());
+        }
+        if (defined == null) {
+            return;
         }
         BigDecimal stated = signed.abs();
         BigDecimal quantity = row.count("quantity").abs();
         BigDecimal units = quantity.multiply(defined.exactMultiplier().toBigDecimal());
-        List<BigDecimal> prices = Stream.of("price", Qualifier.MARK.column())
-                .filter(row.row()::states)
-                .map(column -> Decimals.toBigDecimal(row.price(column)).abs())
-                .toList();
+        List<BigDecimal> prices = prices();
         BigDecimal shown = prices.isEmpty() ? Decimals.toBigDecimal(defined.price()) : prices.getFirst();
         BigDecimal ours = units.multiply(shown);
         // With no price in the row, only a bond's opening price is steady enough to show that a factor is missing.
@@ -57,6 +59,35 @@ record StatedValue(QualifiedRow row) {
                                 ours.signum() == 0
                                         ? ""
                                         : ": a factor of " + plain(stated.divide(ours, SHOWN)) + " would fit"));
+    }
+
+    /** That which the row states, or else the roundest that fits its value. Null if it shows none. */
+    @Nullable
+    BigDecimal multiplier() {
+        String column = Qualifier.MULTIPLIER.column();
+        if (row.row().states(column) && row.count(column).signum() != 0) {
+            return row.count(column);
+        }
+        BigDecimal stated = stated();
+        // A position's own price may be its cost.
+        List<BigDecimal> prices = stated == null || stated.signum() == 0 ? List.of() : prices();
+        BigDecimal units = prices.isEmpty()
+                ? BigDecimal.ZERO
+                : prices.getLast().multiply(row.count("quantity").abs());
+        if (stated == null || units.signum() == 0) {
+            return null;
+        }
+        return isNear(stated.abs(), units)
+                ? BigDecimal.ONE
+                : Claims.roundings(stated.abs().divide(units, MathContext.DECIMAL64))
+                        .getFirst();
+    }
+
+    private List<BigDecimal> prices() {
+        return Stream.of("price", Qualifier.MARK.column())
+                .filter(row.row()::states)
+                .map(column -> Decimals.toBigDecimal(row.price(column)).abs())
+                .toList();
     }
 
     /** In a file with no side, the value's sign may be all that shows a sale or a short position. */

@@ -25,14 +25,17 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
+import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
+import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.RowKind;
 
@@ -370,6 +373,109 @@ class UnclearFilesTest {
     }
 
     /** Why the file is refused, or else its inputs. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            book~A,OAK,200,~A,ELM,-1,500,        | '-1,500' may be one number
+            book~A,ELM,-1,500,                   | '-1,500' may be one number
+            book,~A,ELM,1,500,,                  | '1,500' may be one number
+            book~A,OAK,200,,~A,ELM,1,500,,~A,FIR,1,5,  | '1,500' may be one number
+            book~A,OAK,200,~A,ELM,1,5,           | needs quotes
+            book~A,ELM,1,500,~A,OAK,20,7,        | 1 ELM 20 OAK
+            book,~A,ELM,1,500,                   | 1 ELM
+            book~A,OAK,200,main~A,ELM,5,main,    | 200 OAK 5 ELM
+            book~A,OAK,200~A,ELM,1,500           | 200 OAK 1 ELM
+            """)
+    void aCommaInANumberMovesNoCells(String rest, String expected) {
+        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity," + rest, UnclearFilesTest::figure))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            side~o,1,A,ELM,100,50,Sell~o,2,A,ELM,-100,50,Sell     | could be a reversal
+            side~o,1,A,ELM,-100,50,Sell~o,2,A,ELM,100,50,Sell     | could be a reversal
+            side~o,1,A,ELM,-100,50,Sell~o,2,A,ELM,-7,50,Sell~o,3,A,ELM,5,50,Buy | -100 ELM -7 ELM 5 ELM
+            side,Open/Close~o,1,A,ELM,100,50,Long,Close           | Open/Close
+            side,Open/Close~o,1,A,ELM,100,50,Short,C              | Open/Close
+            side,Open/Close~o,1,A,ELM,9,50,Short,Open~o,2,A,ELM,9,50,Buy,Close | -9 ELM 9 ELM
+            """)
+    void aTradesSideIsNotTakenAloneIfAnotherCellMayReverseIt(String rest, String expected) {
+        assertThat(read(RowKind.FILLS, FILL + "," + rest, UnclearFilesTest::figure))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            transfer,400,DR~v,2,A,transfer,(400),DR | could be a reversal
+            transfer,400 CR,DR                      | is a credit, but side is 'DR'
+            deposit,400,D                           | could be either
+            transfer,400 DR,DR~v,2,A,fee,-3,D       | -400.00000000 -3.00000000
+            """)
+    void norIsThatOfCash(String rest, String expected) {
+        assertThat(read(
+                        RowKind.CASH,
+                        "source,sequence,account,purpose,amount,side~v,1,A," + rest,
+                        cash -> ((CashMovement) cash).amount().toPlainString()))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,£72.50 | price=7250
+            kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,7250p  | price=7250
+            price~THAMES,£4.60                                       | price=460
+            kind,underlying,expiry,price,strike~C,call,THAMES,2027-03-19,9,£4.60 | strike=460
+            kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,€72.50 | is not in the row's currency
+            """)
+    void aStocksOwnRowIsConvertedBetweenPoundsAndPence(String rest, String expected) {
+        assertThat(read(RowKind.INSTRUMENTS, "instrument," + rest, input -> {
+                    InstrumentChange change = (InstrumentChange) input;
+                    return change.strike() == null
+                            ? "price="
+                                    + Decimals.toBigDecimal(change.price())
+                                            .stripTrailingZeros()
+                                            .toPlainString() + "."
+                            : "strike="
+                                    + Decimals.toBigDecimal(change.strike())
+                                            .stripTrailingZeros()
+                                            .toPlainString() + ".";
+                }))
+                .contains(expected.contains("=") ? expected + "." : expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Multiplier | 1,98,1000     | 1000 | 100
+            Principal  | 100,99,99000  | 10   | 0.01
+            Principal  | 3,10.01,30    | 1    | 100
+            Principal  | 2,4,300900    | 37600| 3760
+            Principal  | 1000,99,990.4 | 0.01 | 1
+            """)
+    void aRowThatWaitsClaimsItsMultiplier(String column, String cells, String right, String wrong) {
+        List<StatedTerms> stated = FileCheck.of(
+                        file(RowKind.FILLS, FILL + "," + column + "~v,1,A,NEW," + cells), DEFINED, _ -> {})
+                .statedTerms();
+        Instrument stock = Instrument.stock("NEW", ONE);
+
+        assertThat(stated).singleElement().satisfies(claim -> {
+            assertThat(Claims.metBy(stock.withMultiplier(Multiplier.parse(right))))
+                    .contains(claim.terms());
+            assertThat(Claims.metBy(stock.withMultiplier(Multiplier.parse(wrong))))
+                    .doesNotContain(claim.terms());
+        });
+    }
+
+    @Test
+    void aPositionThatWaitsKeepsItsChecks() {
+        String columns = "account,instrument,quantity,Mark Price,Market Value";
+        assertThat(read(RowKind.POSITIONS, columns + "~A,NEW,1000,50,-50000", UnclearFilesTest::figure))
+                .contains("the row's value is negative");
+        assertThat(FileCheck.of(file(RowKind.POSITIONS, columns + "~A,NEW,2,5,1000~A,ELM,1,50,50"), DEFINED, _ -> {})
+                        .statedTerms())
+                .extracting(StatedTerms::terms)
+                .containsExactly("with a multiplier of 100");
+    }
+
     private String read(RowKind kind, String text, Function<Input, String> describe) {
         try {
             InputFile file = file(kind, text);

@@ -3,14 +3,16 @@ package org.shortfall.model.naming;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 
 /**
- * What a report may claim of its instrument: its kind, its units and its currency, in that order and each optional. The
+ * What a report may claim of its instrument: its kind, its units, its currency and its multiplier, in that order and each optional. The
  * words are stored and compared, so they must not change.
  */
 public final class Claims {
@@ -30,6 +32,18 @@ public final class Claims {
         return "in " + currency;
     }
 
+    public static String withMultiplier(BigDecimal multiplier) {
+        return "with a multiplier of " + multiplier.stripTrailingZeros().toPlainString();
+    }
+
+    /** Those within 1% of a multiplier, roundest first. A row's value shows it no more exactly. */
+    public static List<BigDecimal> roundings(BigDecimal multiplier) {
+        return IntStream.rangeClosed(1, 3)
+                .mapToObj(digits -> multiplier.round(new MathContext(digits)))
+                .filter(round -> round.subtract(multiplier).abs().compareTo(multiplier.movePointLeft(2)) <= 0)
+                .toList();
+    }
+
     /** Where prices are in cents or per 100 of face, a venue's size is a hundred times the value of a point. */
     public static Stream<BigDecimal> sizesOf(Instrument contract) {
         BigDecimal multiplier = contract.exactMultiplier().toBigDecimal();
@@ -47,8 +61,18 @@ public final class Claims {
                         .toList()
                 : List.of("", defined.kind() == Kind.STOCK ? IN_CONTRACTS : "");
         List<String> currencies = List.of("", defined.kind() == Kind.FX ? "" : of(Denomination.of(defined)));
-        return Stream.of("", of(defined.kind()))
-                .flatMap(kind -> units.stream().map(unit -> (kind + " " + unit).strip()))
-                .flatMap(start -> currencies.stream().map(currency -> (start + " " + currency).strip()));
+        BigDecimal multiplier = defined.exactMultiplier().toBigDecimal();
+        List<String> multipliers = Stream.concat(Stream.of(multiplier), roundings(multiplier).stream())
+                .map(Claims::withMultiplier)
+                .distinct()
+                .toList();
+        // Only a file's row states a multiplier, and it claims no kind or units.
+        return Stream.concat(
+                joined(joined(Stream.of("", of(defined.kind())), units), currencies),
+                joined(currencies.stream(), multipliers));
+    }
+
+    private static Stream<String> joined(Stream<String> starts, List<String> ends) {
+        return starts.flatMap(start -> ends.stream().map(end -> (start + " " + end).strip()));
     }
 }

@@ -27,11 +27,18 @@ public record Denomination(String currency, boolean inHundredths) {
 
     /** What an instrument is marked in. A stock with a multiplier of 0.01 is marked in hundredths. */
     public static Denomination of(Instrument defined) {
-        Denomination stated = of(defined.currency());
         return defined.kind() == Kind.STOCK
-                        && defined.exactMultiplier().toBigDecimal().compareTo(HUNDREDTH) == 0
-                ? new Denomination(stated.currency, true)
-                : stated;
+                ? ofStock(defined.currency(), defined.exactMultiplier().toBigDecimal())
+                : of(defined.currency());
+    }
+
+    public static Denomination ofStock(String currency, BigDecimal multiplier) {
+        return multiplier.compareTo(HUNDREDTH) == 0 ? new Denomination(of(currency).currency, true) : of(currency);
+    }
+
+    /** The same price in other units of the same currency. */
+    public BigDecimal in(Denomination units, BigDecimal price) {
+        return equals(units) ? price : price.scaleByPowerOfTen(inHundredths ? -2 : 2);
     }
 
     /**
@@ -58,7 +65,7 @@ public record Denomination(String currency, boolean inHundredths) {
         if (defined.kind() != Kind.STOCK || !currency.equals(marked.currency)) {
             throw new InvalidInputException("the price is in %s, but %s is priced in %s".formatted(this, name, marked));
         }
-        return price.scaleByPowerOfTen(inHundredths ? -2 : 2);
+        return in(marked, price);
     }
 
     @Override

@@ -118,6 +118,10 @@ final class Inputs {
                     "purpose '%s' does not set the sign: give the amount a minus, or for a refund the side credit"
                             .formatted(row.name("purpose")));
         }
+        if (cash.purpose() == CashMovement.Purpose.DEPOSIT
+                && row.name(Directions.COLUMN, "").equalsIgnoreCase("d")) {
+            throw new InvalidInputException("side 'D' of a deposit could be either: write credit or debit");
+        }
         return cash;
     }
 

@@ -1,0 +1,8 @@
+# A pence stock's opening price in pounds was read as pence
+
+- **Found by:** A tester of the CSV loaders (a model).
+- **How it showed:** An `instruments` row with a multiplier of 0.01 and the price £72.50 hid a shortfall of 20,078.
+- **Cause:** No price was converted in a file of terms.
+- **Fix:** A price or a strike with a currency's mark is converted if its stock is marked in hundredths. A first version also converted `7250p` to pounds for a stock with no multiplier. An older test refused that, rightly, as the multiplier may have been forgotten.
+- **Test:** `UnclearFilesTest.aStocksOwnRowIsConvertedBetweenPoundsAndPence`.
+- **Cost:** None.

@@ -1,0 +1,9 @@
+# A number with a comma and no quotes moved a row's cells
+
+- **Found by:** A tester of the CSV loaders (a model).
+- **How it showed:** `A,ELM,-1,500,` under `account,instrument,quantity,book` was -1 share in book 500, with exit 0.
+- **Cause:** A row that was wider than its header was refused only if the extra cell had text.
+- **Fix:** A wider row in which two cells could be one number must be as wide as the file's other rows. If they could be thousands, some other row must show that rows end with a comma. Refusing every wider row would have refused the many files that do.
+- **Test:** `UnclearFilesTest.aCommaInANumberMovesNoCells`.
+- **Cost:** A file whose rows all end with a comma that its header lacks, and all have cells such as `100,150.25`, is refused.
+- **Left:** A row that also leaves out its empty last cell is just like one whose book is 500.
