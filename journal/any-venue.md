@@ -11,7 +11,7 @@ end with the figures of `ModelTrades` and no flag. An unruly one must leave each
 | `Numbering` and `Sessions` alone | Quick, but most of what it found lies between them, in `Forerunners` and `Link` |
 | **A `Scheduler` for the session's time and threads** | Chosen. A seed takes about 50 ms. The sockets and the Java client are stand-ins |
 
-A look-up ends a stalled shard's outage, since a batch blocks on it. There is one copy of the session, it is never dialled, and there are no spreads.
+A look-up ends a stalled shard's outage, since a batch blocks on it. There is one copy of the session, and it is never dialled. [Spreads](spreads-across-nodes.md) have a play of their own.
 
 ## What the model leaves out
 
@@ -22,8 +22,8 @@ The cluster has no sign of these, and the manual says so.
 - A venue that keeps nothing is checked only after its next report, and one that has answered no probe only at the end.
 
 That was too much: some of those cases do leave a sign. So each seed is played a third time, by a *reckless* venue, and the first two plays are unchanged. It resets with no Logout
-before any report is saved, loses its store while it is away, and is checked whether or not it has answered a probe. It still never discards what it made after a Logout, nor loses
-its store before a numbering's first reports have come. Those are gap-filled just as failed Logons are. Its first form did that in seeds 6788 and 7831, which failed, and was narrowed.
+before any report is saved, loses its store while it is away, and is checked whether or not it has answered a probe. It still never discards what it made after a Logout. It was narrowed
+for a time after seeds 6788 and 7831 failed. [That bug](bugs/store-lost-as-new-numbering-is-resent.md) is fixed, and the model is as it first was.
 It found `lost-store-taken-for-new-day` and `reset-before-any-report`.
 
 A well-behaved venue may be flagged if a Logon began a new numbering, no shard heard more of it, and the next Logon was past the old numbers. That is just like two new numberings.

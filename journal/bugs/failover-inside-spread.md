@@ -6,5 +6,5 @@
 - **Fix:** A marked leg, or a summary's, is saved with an alias that is made of its figures and time, and with another once it is paired. `BookedLegs` finds it by those.
 - **Test:** `BookerTest.aNodeThatTakesOverBetweenTheFormsOfASpreadFindsTheFirst` and `aLegThatWasPairedBeforeARestartDoesNotStandForAnEqualOne`. Three cases of the older test of restarts now end with no flag.
 - **Tried and dropped:** On paper only: asking the venue for its last few hundred messages, to fill the new node's memory. It needs a venue that keeps them, and changes what every Logon asks for.
-- **Left:** Unmarked legs of other orders. They pass for plain fills, and an alias for each of those would double the store. A test that is expected to fail shows it.
+- **Later:** [Unmarked legs, and those of another time](failover-forgets-a-spread.md).
 - **Cost:** Two more identities for each leg, and four more in its look-up.

@@ -5,5 +5,5 @@
 - **Cause:** Legs with no OrderID, and the second of a shared one, were not remembered. Only the latest summary was compared, and only at the same time.
 - **Fix:** Every unmarked fill is remembered, and summaries are found by their legs' figures. Whatever the times, the report that completes a second form with all the first's legs is rejected.
 - **Test:** `BookerTest.unmarkedLegsOfOtherOrdersAreFlaggedWhateverTheirTime`, and `anOutrightTradeBesideASpreadAndARepeatedSpreadFlagNobody` for what must stay quiet.
-- **Left:** Forms that are over 100 orders apart, or have a [restart](failover-inside-spread.md) between them. With no bound, an account that trades all day would match some spread by chance.
+- **Left:** Forms that are over 100 orders apart. With no bound, an account that trades all day would match some spread by chance.
 - **Cost:** An account that trades all of a spread's legs outright, at the same sizes and prices and within 100 orders of it, is flagged.

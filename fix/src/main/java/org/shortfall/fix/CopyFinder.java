@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.protocol.service.Query;
 
@@ -69,7 +70,7 @@ final class CopyFinder {
         return shards.client()
                 .query(shard, new Query.SessionCopies(name), Consistency.CONFIRMED)
                 .thenApply(seen -> seen.value().copies())
-                .exceptionallyCompose(failure -> ShardLine.isInvalid(failure)
+                .exceptionallyCompose(failure -> Booker.isInvalid(failure)
                         ? CompletableFuture.completedFuture(List.of())
                         : CompletableFuture.failedFuture(failure));
     }

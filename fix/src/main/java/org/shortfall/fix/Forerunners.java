@@ -131,6 +131,10 @@ final class Forerunners {
         takeUp(each -> each.bookmark.landmark().equals(report));
     }
 
+    boolean isProved() {
+        return isProved;
+    }
+
     /**
      * The numbering is a new one. Returns whether it is for this node to tell of a loss. A connection at another node may
      * be a second copy, which only the shards can see go on, so then they judge.

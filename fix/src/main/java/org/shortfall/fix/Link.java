@@ -113,9 +113,8 @@ final class Link {
         numbering.onGarbled(number);
     }
 
-    /** Its number is not known, so it is taken for the one that is due. Otherwise each resend would end the same way. */
     void onTooLong() {
-        numbering.onGarbled(numbering.bookmark().firstMissing());
+        numbering.onTooLong();
     }
 
     /** The message has been dealt with, and only its number is of interest. */
@@ -368,6 +367,11 @@ final class Link {
             parts.store.forgetSent();
             parts.counts.add(parts.config, Incident.NEW_NUMBERING);
             LOG.info("{} has begun a new numbering", sender);
+        }
+
+        @Override
+        public boolean isKnownNumbering() {
+            return forerunners.isProved();
         }
 
         @Override

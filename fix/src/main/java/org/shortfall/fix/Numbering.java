@@ -27,6 +27,9 @@ final class Numbering {
         /** As {@link #onLoss}, but only if an earlier connection did not log out and no other copy went on past it. */
         void onEarlierLoss(int number, String cause);
 
+        /** Whether a resent report has shown the numbering to be that of some earlier connection, as of a second copy. */
+        boolean isKnownNumbering();
+
         /** The counterparty won't resend this many messages that never arrived. Mostly they were heartbeats. */
         void onSkipped(int count);
 
@@ -55,6 +58,9 @@ final class Numbering {
     /** Whether it has yet to be said if the Logon went on with the bookmark's numbering. */
     private boolean isUndecided;
 
+    /** Where the Logon's gap began. Until that is said the bookmark stays here, so that the next connection judges the gap again. */
+    private int firstUndecided = Integer.MAX_VALUE;
+
     /** It moves up to {@link #latest} only while nothing is unconfirmed, so that a check that is cut short is made again. */
     private Landmark landmark;
 
@@ -75,6 +81,9 @@ final class Numbering {
         int firstResent = Integer.MAX_VALUE;
         int skipped;
         int firstSkipped;
+
+        /** The lowest of the numbers that were asked for again, and were not resent. */
+        int firstUnshown = Integer.MAX_VALUE;
     }
 
     /** @param garbledCopies by number. A message that is too long ends its connection, so the counts outlast this object */
@@ -96,8 +105,10 @@ final class Numbering {
     Bookmark bookmark() {
         // A bookmark with no landmark says that none of the messages that it has was a report.
         boolean isFirstReportNew = !landmark.isKnown() && latest.isKnown();
+        boolean isGapUnjudged = isUndecided || (lacksProof() && recovery.skipped > 0);
+        int firstUnsaved = Math.min(isGapUnjudged ? Math.min(firstUndecided, next) : next, missing.first());
         return new Bookmark(
-                isFirstReportNew && isUndecided ? landmark.number() : Math.min(next, missing.first()),
+                isFirstReportNew && isUndecided ? landmark.number() : firstUnsaved,
                 next,
                 isFirstReportNew && !isUndecided ? latest : landmark,
                 loggedOut,
@@ -118,6 +129,7 @@ final class Numbering {
             isUndecided |= !connected;
         }
         missing.add(next, number);
+        firstUndecided = connected ? firstUndecided : missing.first();
         next = number + 1;
         loggedOut = false;
         conclude();
@@ -214,8 +226,15 @@ final class Numbering {
         if (missing.contains(number) && garbledCopies.merge(number, 1, Integer::sum) == MOST_GARBLED_COPIES) {
             listener.onLoss(
                     number, "message " + number + " came garbled or too long " + MOST_GARBLED_COPIES + " times");
+            // The loss is told, and the next connection must not ask for the same message again.
+            firstUndecided = Integer.MAX_VALUE;
             onAdmin(number);
         }
+    }
+
+    /** Its number is not known, so it is taken for the one that is due. Otherwise each resend would end the same way. */
+    void onTooLong() {
+        onGarbled(Math.min(next, missing.first()));
     }
 
     /**
@@ -356,7 +375,10 @@ final class Numbering {
         int first = Math.max(from, missing.first());
         int skipped = missing.remove(from, to);
         int unexplained = dropped.remove(from, to);
-        unconfirmed.remove(from, to);
+        int firstUnconfirmed = Math.max(from, unconfirmed.first());
+        if (unconfirmed.remove(from, to) > 0) {
+            recovery.firstUnshown = Math.min(recovery.firstUnshown, firstUnconfirmed);
+        }
         if (skipped > 0) {
             listener.onSkipped(skipped);
             if (reset || unexplained > 0) {
@@ -412,6 +434,11 @@ final class Numbering {
                         recovery.firstSkipped,
                         "it has no report from before %d, and skipped %s"
                                 .formatted(recovery.firstResent, messages(recovery.skipped)));
+            } else if (recovery.firstUnshown < recovery.firstResent && !listener.isKnownNumbering()) {
+                listener.onLoss(
+                        recovery.firstUnshown,
+                        "it has no report from before %d, and its numbering may be a new one"
+                                .formatted(recovery.firstResent));
             }
         }
         unprovenSkip = recovery.landmarkGone ? 0 : unprovenSkip;

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import org.shortfall.client.ShortfallException;
+import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.SessionProgress;
@@ -140,17 +140,12 @@ final class ShardLine implements AutoCloseable {
                 seenPosition = receipt.position();
                 return receipt.outcomes()[0] != Outcome.REFUSED;
             } catch (ExecutionException e) {
-                if (isInvalid(e)) {
+                if (Booker.isInvalid(e)) {
                     return false;
                 }
                 Thread.sleep(RETRY_PAUSE);
             }
         }
-    }
-
-    static boolean isInvalid(Throwable wrapped) {
-        return wrapped.getCause() instanceof ShortfallException refusal
-                && refusal.reason() == ShortfallException.Reason.INVALID;
     }
 
     @Override

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,9 +52,14 @@ class AnyVenueTest {
         assertThat(unflaggedAccounts(Conduct.RECKLESS)).isGreaterThanOrEqualTo(SEEDS / 100 * 100L);
     }
 
-    /** A reset before any report was saved, and a store that was lost during an absence. */
+    @Test
+    void aWellBehavedVenueOfSpreadsFlagsOnlyWhatTheManualSays() {
+        assertThat(unflaggedAccounts(Conduct.WELL_BEHAVED, ModelSpreads::new)).isGreaterThanOrEqualTo(2L * SEEDS);
+    }
+
+    /** A store that was lost as a new numbering was resent; a reset before any report was saved, and a store that was lost during an absence. */
     @ParameterizedTest
-    @ValueSource(longs = {671, 2803, 5544, 8134})
+    @ValueSource(longs = {671, 2803, 5544, 8134, 6788, 7831})
     void seedsThatOnceLostAFillWithNoFlag(long seed) {
         try (VenueRun run = new VenueRun(seed, Conduct.RECKLESS)) {
             assertThat(run.play()).isZero();
@@ -69,10 +76,14 @@ class AnyVenueTest {
     }
 
     private static long unflaggedAccounts(Conduct conduct) {
+        return unflaggedAccounts(conduct, ModelTrades::new);
+    }
+
+    private static long unflaggedAccounts(Conduct conduct, BiFunction<Timeline, List<String>, VenueTrades> model) {
         Map<Long, String> failures = new TreeMap<>();
         AtomicLong unflagged = new AtomicLong();
         LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
-            try (VenueRun run = new VenueRun(seed, conduct)) {
+            try (VenueRun run = new VenueRun(seed, conduct, model)) {
                 unflagged.addAndGet(run.play());
             } catch (AssertionError | RuntimeException e) {
                 failures.put(seed, e.toString().replaceAll("\\s+", " "));

@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -493,6 +494,16 @@ class BookerTest {
         assertFlagged("ACME 10");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"150=H", "150=G|32=5"})
+    void anAmendmentUnderItsTradesOwnExecIdIsRejectedByName(String fields) {
+        book(report("17=1"));
+        assertThat(booker.book(List.of(report("17=1|19=1|" + fields))).join())
+                .singleElement()
+                .satisfies(settled -> assertThat(settled.reason()).contains("is the report's own"));
+        assertFlagged("ACME 10");
+    }
+
     @Test
     void aBustThatNamedNoAccountFlagsTheTradeThatFollowsIt() {
         book(report("17=B|150=H|19=STRAY|1="));
@@ -645,21 +656,19 @@ class BookerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "priced one two, false",
-        "one two priced, false",
-        "one priced two, true",
-        "priced unmarked1 unmarked2, false",
-        "unmarked1+unmarked2 priced, true",
-        "unmarked1 priced unmarked2, true"
+        "priced one two",
+        "one two priced",
+        "one priced two",
+        "priced unmarked1 unmarked2",
+        "unmarked1+unmarked2 priced",
+        "unmarked1 priced unmarked2"
     })
-    void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsAtMostUntilBothAreResent(
-            String forms, boolean isFlagged) {
+    void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsNobody(String forms) {
         for (String between : forms.split(" ", -1)) {
             book(Stream.of(between.split("[+]", -1)).map(this::inForm).toArray(String[]::new));
             restart();
         }
-        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -20");
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
+        assertHolds("ACME 10", "BETA -20");
         book(Stream.of(forms.split("[ +]", -1)).map(this::inForm).toArray(String[]::new));
         assertHolds("ACME 10", "BETA -20");
     }
@@ -677,7 +686,9 @@ class BookerTest {
                     .toArray(String[]::new));
         }
         book(report("17=S|442=3|" + LEGS.replace("624=1", "624=" + side)), inForm("unmarked2"));
-        assertFlagged(side == 1 ? "ACME 10" : "ACME -10", "BETA -20", "ESH7 10");
+        assertThat(positions(account))
+                .containsExactlyInAnyOrder(side == 1 ? "ACME 10" : "ACME -10", "BETA -20", "ESH7 10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(!restarts);
     }
 
     @Test
@@ -1033,13 +1044,23 @@ class BookerTest {
     void oneTradeUnderTwoSourcesFlagsItsAccount() {
         book(report("17=1"), report("17=2"), report("17=3"));
         restart(sessionOf("other", null));
-        book(report("17=1|32=7"), report("17=2|" + at(0, "12:00:05")), report("17=4"));
+        book(report("17=1|32=7"), report("17=2|31=51"), report("17=4"));
         assertHolds("ACME 57");
         book(report("17=3"));
         assertFlagged("ACME 67");
         book(report("17=5|150=H|19=3"));
         dismissAll();
         assertHolds("ACME 57");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 12:00:30, 0, true", "0, 12:00:00, 1, true", "-1, 12:00:00, 0, false"})
+    void aCopyUnderAnotherSourceIsFlaggedThoughItsTimeOrItsDateDiffers(
+            int day, String time, int copysDay, boolean isFlagged) {
+        restart(sessionOf("other", null));
+        book(report("17=1|" + at(day, time)));
+        load("1", copysDay, Side.BUY, "ACME", 10, 50);
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
     }
 
     @ParameterizedTest
@@ -1148,14 +1169,112 @@ class BookerTest {
     }
 
     @Test
-    void chargesThatWaitForALegAcrossARestartFlagTheAccount() {
+    void chargesWaitForALegAcrossARestart() {
         book(unpriced("17=S|12=10"));
+        assertFlagged();
         restart();
         book(report("17=1|442=2"), sale("17=2|442=2"));
-        assertFlagged("ACME 10", "BETA -10");
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
         book(unpriced("17=S|12=10"));
         assertHolds("ACME 10", "BETA -10");
         assertEquity("-10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBustOfOneLegFlagsItsSummarysChargesUntilTheOtherIsBustedToo(boolean isFirstLeg) {
+        String first = report("17=3|150=H|19=1");
+        String second = sale("17=4|150=H|19=2");
+        book(summary("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"), isFirstLeg ? first : second);
+        assertFlagged(isFirstLeg ? "BETA -10" : "ACME 10");
+        book(isFirstLeg ? second : first);
+        assertHolds();
+        assertEquity("0");
+    }
+
+    @Test
+    void aCorrectionThatChargesNothingChoosesNoForm() {
+        book(report("17=1|442=2|12=0"), sale("17=2|442=2|12=0"), report("17=C|150=G|19=1|442=2|12=0"));
+        book(summary("17=S|12=10"), report("17=D|150=G|19=1|442=2|12=0"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+        book(summary("17=E|150=G|19=S|12=0"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("0");
+    }
+
+    @Test
+    void aCorrectionThatWaivesWhatTheOtherFormHasBookedFlagsItsAccount() {
+        book(report("17=1|442=2|12=5"), sale("17=2|442=2|12=5"), summary("17=S|12=10"));
+        book(summary("17=C|150=G|19=S|12=0"));
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    void aLegsCorrectedCommissionLeavesItsSummarysFeeAlone() {
+        book(report("17=1|442=2|12=5"), sale("17=2|442=2|12=5"), report("17=C|150=G|19=1|442=2|12=4"));
+        book(summary("17=S|136=1|137=200"), report("17=D|150=G|19=C|442=2|12=3"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-208");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"37=", "37=NONE", "37=OTHER"})
+    void aLegsCorrectionIsOfItsTradesOrderWhicheverItNames(String order) {
+        book(summary("17=S|12=10"), report("17=1|442=2|12=5"), sale("17=2|442=2|12=5"));
+        book(report("17=C|150=G|19=1|442=2|12=5|" + order), sale("17=D|150=G|19=2|12=5|" + order));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+        book(sale("17=E|150=G|19=2|12=4|" + order));
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    void laterLegsOfAnotherOrderAreNotBookedBesideTheirSummaryAfterARestart() {
+        book(summary("17=S"));
+        restart();
+        String later = "|442=2|37=CHILD|" + at(0, "12:00:02");
+        book(report("17=1" + later), sale("17=2" + later));
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    void legsThatAreReadBeforeTheirShardHasGivenItsTracesAreStillFlagged() {
+        book(summary("17=S"));
+        AtomicBoolean isAsked = new AtomicBoolean();
+        ShortfallClient slow = (ShortfallClient) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ShortfallClient.class},
+                (_, method, args) -> args != null
+                                && args.length == 3
+                                && args[1] instanceof Query.FillTraces
+                                && !isAsked.getAndSet(true)
+                        ? CompletableFuture.failedFuture(
+                                new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "no leader"))
+                        : method.invoke(cluster.client, args));
+        booker = new Booker(session, slow, new ClusterDirectory(slow, 1));
+        book(report("17=1|37=O1"));
+        assertFlagged("ACME 20", "BETA -10");
+    }
+
+    @Test
+    void aHeldCorrectionIsBookedBeforeTheBustThatFollowsItsTrade() {
+        book(report("17=C|150=G|19=1|31=60|12=0.001|13=2"));
+        assertThat(book(report("17=1|12=0.001|13=2"), report("17=H|150=H|19=1|31=60")))
+                .containsOnly(SAVED);
+        assertHolds();
+        assertEquity("0");
+    }
+
+    @Test
+    void bustsOfBothSidesOfACrossMayComeBeforeIt() {
+        String other = account + "b";
+        cluster.buyer(session, other);
+        book(report("17=HA|150=H|19=X"), report("17=HB|150=H|19=X|54=2|1=" + other));
+        book(report("17=X"), report("17=X|54=2|1=" + other));
+        assertHolds();
+        assertThat(cluster.margin(other).incomplete()).isFalse();
     }
 
     @Test
@@ -1167,18 +1286,20 @@ class BookerTest {
 
     @ParameterizedTest
     @CsvSource({"false, S, true", "true, 1, true", "true, 2, true", "true, S, false", "false, 2, false"})
-    void aCorrectionLeavesTheChargesOfTheOtherFormAlone(boolean isSummaryFirst, String corrected, boolean isFlagged) {
+    void aCorrectionLeavesTheChargesOfTheOtherFormAlone(boolean isSummaryFirst, String corrected, boolean isOther) {
         book(isSummaryFirst ? new String[] {summary("17=S|12=200")} : new String[0]);
         book(report("17=1|442=2|12=100"), sale("17=2|442=2|12=100"), summary("17=S|12=200"));
-        String fields = "17=C|150=G|19=" + corrected;
-        book(
-                switch (corrected) {
-                    case "S" -> summary(fields + "|12=200");
-                    case "1" -> report(fields + "|442=2|12=100");
-                    default -> sale(fields + "|442=2|12=100");
-                });
-        assertEquity("-200");
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
+        for (int more : List.of(0, 1)) {
+            String fields = "17=C" + more + "|150=G|19=" + corrected;
+            book(
+                    switch (corrected) {
+                        case "S" -> summary(fields + "|12=" + (200 + more));
+                        case "1" -> report(fields + "|442=2|12=" + (100 + more));
+                        default -> sale(fields + "|442=2|12=" + (100 + more));
+                    });
+            assertEquity(isOther || more == 0 ? "-200" : "-201");
+            assertThat(cluster.margin(account).incomplete()).isEqualTo(isOther && more > 0);
+        }
     }
 
     @ParameterizedTest
@@ -1231,13 +1352,35 @@ class BookerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Unmarked legs of other orders are booked beside their summary if a restart comes between the two",
-            withExceptions = AssertionError.class)
     void unmarkedLegsOfOtherOrdersAreTiedToTheirSummaryAcrossARestart() {
         book(report("17=1|37=O1"), sale("17=2|37=O2"));
         restart();
         book(summary("17=S"));
+        assertThat(cluster.margin(account).incomplete()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Forms under other OrderIDs that are over 100 orders apart are both booked, as equal trades must be",
+            withExceptions = AssertionError.class)
+    void legsOfOtherOrdersAreTiedToTheirSummaryHoweverFarItIs() {
+        book(report("17=1|37=O1"), sale("17=2|37=O2"));
+        book(IntStream.range(0, 101)
+                .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|31=49"))
+                .toArray(String[]::new));
+        book(summary("17=S"));
+        assertThat(cluster.margin(account).incomplete()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A copy under another source and ExecID is booked, as the other half of a split order must be",
+            withExceptions = AssertionError.class)
+    void aCopyUnderAnotherSourceAndExecIdFlagsItsAccount() {
+        book(report("17=1"));
+        restart(sessionOf("other", null));
+        book(report("17=COPY"));
         assertThat(cluster.margin(account).incomplete()).isTrue();
     }
 

@@ -153,7 +153,7 @@ class GapTest {
             venue.send(7, "8", "37=O|" + fill("LEG", "2").replace("ACME", "BETA"));
             venue.awaitSaved(8);
             assertBooked("LEG", 2, 0);
-            assertThat(cluster.margin("LEG").incomplete()).isTrue();
+            assertThat(cluster.margin("LEG").incomplete()).isFalse();
             venue.send(9, "8", "97=Y|" + first);
             venue.awaitSaved(10);
         }
@@ -182,6 +182,8 @@ class GapTest {
         String huge = RawVenue.frame(session("HUGE"), 2, "8", "58=" + "x".repeat(300_000) + "|");
         for (int logon : new int[] {1, 3, 4}) {
             try (RawVenue venue = new RawVenue(cluster, session("HUGE"), logon, "")) {
+                // The engine answers the Logon before the node has taken the connection up, and probes it after.
+                venue.await("1");
                 var _ = catchIOException(() -> venue.write(huge));
                 cluster.awaitState("HUGE", State.DROPPED);
             }

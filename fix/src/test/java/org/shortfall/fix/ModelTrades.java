@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 
-/** What a venue has really done, and its reports of that. The figures share no code with the product. */
-final class ModelTrades {
+/** Outright trades. The figures share no code with the product. */
+final class ModelTrades implements VenueTrades {
     static final List<Instrument> INSTRUMENTS = List.of(
             Instrument.stock("ELM", 50 * Decimals.ONE).withFeed("manual"),
             Instrument.stock("OAK", 50 * Decimals.ONE).withFeed("manual"));
@@ -64,13 +64,24 @@ final class ModelTrades {
         form = time.chance(0.6) ? Form.EXECUTION_REPORTS : pick(List.of(Form.LINKED_CAPTURES, Form.KEPT_CAPTURES));
     }
 
-    /** Whether a report's meaning follows from itself, so that it can be given again as a new message, or out of turn. */
-    boolean reportsStandAlone() {
+    @Override
+    public List<Report> rest() {
+        return List.of();
+    }
+
+    @Override
+    public boolean mayFlag(String account) {
+        return false;
+    }
+
+    @Override
+    public boolean reportsStandAlone() {
         return form == Form.EXECUTION_REPORTS;
     }
 
     /** Makes a trade, or busts or corrects one. */
-    Report next() {
+    @Override
+    public Report next() {
         List<Trade> standing = trades.stream().filter(trade -> !trade.isBusted).toList();
         if (standing.isEmpty() || time.chance(0.5)) {
             Trade trade = new Trade();
@@ -110,8 +121,8 @@ final class ModelTrades {
                         .formatted(names, isNew ? 0 : trade.isBusted ? 1 : 2, trade.name(0), figures, side));
     }
 
-    /** Its cash and each holding, where that is not zero. */
-    Map<String, Long> figures(String account) {
+    @Override
+    public Map<String, Long> figures(String account) {
         Map<String, Long> figures = new TreeMap<>();
         for (Trade trade : trades) {
             if (trade.account.equals(account) && !trade.isBusted) {

@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.Numbering.Request;
 
 class NumberingTest {
@@ -22,12 +25,13 @@ class NumberingTest {
     /** The venue's messages of the day, by their fingerprints. */
     private final List<Long> day = new ArrayList<>();
 
+    private final Map<Integer, Integer> garbledCopies = new HashMap<>();
     private long reports;
     private boolean indistinct;
     private Numbering numbering = startAt(Bookmark.NEW);
 
     private Numbering startAt(Bookmark bookmark) {
-        return new Numbering(bookmark, new HashMap<>(), new Numbering.Listener() {
+        return new Numbering(bookmark, garbledCopies, new Numbering.Listener() {
             @Override
             public void onSameNumbering() {}
 
@@ -37,6 +41,11 @@ class NumberingTest {
             @Override
             public void onEarlierLoss(int number, String cause) {
                 losses.add(cause);
+            }
+
+            @Override
+            public boolean isKnownNumbering() {
+                return false;
             }
 
             @Override
@@ -160,6 +169,67 @@ class NumberingTest {
         assertThat(losses).containsExactly("it resends no reports, and skipped 1 message, from 3");
     }
 
+    private void beginANumberingPastTheOld() {
+        logOn();
+        deliver(make(true));
+        numbering.onLogout();
+        day.clear();
+        IntStream.range(0, 5).forEach(_ -> make(true));
+        logOn();
+        resend(3, true);
+    }
+
+    @Test
+    void aStoreThatIsLostWhileANewNumberingIsResentIsALoss() {
+        beginANumberingPastTheOld();
+        resend(100, false);
+        assertThat(losses).contains("it has no report from before 3, and its numbering may be a new one");
+    }
+
+    @Test
+    void soItIsIfTheConnectionEndsBeforeTheNumberingIsChecked() {
+        beginANumberingPastTheOld();
+        numbering = startAt(numbering.bookmark());
+        logOn();
+        resend(100, false);
+        assertThat(losses).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGapFillIsJudgedByTheNextConnectionIfThisOneLeavesTheCheckUnanswered(boolean isGivenUp) {
+        logOn();
+        deliver(make(true));
+        make(true);
+        logOn();
+        resend(100, true);
+        make(true);
+        logOn();
+        resend(1, false);
+        if (isGivenUp) {
+            numbering.assumeUnchanged();
+        }
+        numbering = startAt(numbering.bookmark());
+        logOn();
+        resend(100, false);
+        assertThat(losses).singleElement().asString().startsWith("it resends no reports");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Reports that are lost before a numbering's first has come are gap-filled just as failed Logons are",
+            withExceptions = AssertionError.class)
+    void aStoreThatIsLostBeforeANumberingsFirstReportIsALoss() {
+        logOn();
+        make(true);
+        logOn();
+        resend(100, false);
+        deliver(make(true));
+        resend(100, true);
+        assertThat(losses).isNotEmpty();
+    }
+
     @Test
     void aGapFillIsBelievedOnlyForWhatWasAsked() {
         numbering.onLogon(3000, false, false);
@@ -220,6 +290,21 @@ class NumberingTest {
         }
         assertThat(losses).containsExactly("message 2 came garbled or too long 3 times");
         assertThat(numbering.wanted()).isEmpty();
+    }
+
+    @Test
+    void aMessageThatEndsEachConnectionInTheMiddleOfAResendIsGivenUp() {
+        logOn();
+        deliver(make(true));
+        IntStream.range(0, 2).forEach(_ -> make(true));
+        for (int connections = 0; connections < 3; connections++) {
+            logOn();
+            resend(1, true);
+            numbering.onTooLong();
+            numbering = startAt(numbering.bookmark());
+        }
+        assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
+        assertThat(numbering.bookmark().firstMissing()).isEqualTo(5);
     }
 
     @Test

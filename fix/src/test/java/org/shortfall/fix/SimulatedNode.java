@@ -67,6 +67,7 @@ final class SimulatedNode implements Scheduler {
     private int inputsToLive = Integer.MAX_VALUE;
 
     private boolean losesNextOutcome;
+    private boolean losesNextBatch;
 
     SimulatedNode(
             NodeConfig config,
@@ -113,6 +114,12 @@ final class SimulatedNode implements Scheduler {
     }
 
     void loseNextOutcome() {
+        losesNextOutcome = true;
+    }
+
+    /** No shard gets any of it, as when they have no room. */
+    void loseNextBatch() {
+        losesNextBatch = true;
         losesNextOutcome = true;
     }
 
@@ -171,7 +178,7 @@ final class SimulatedNode implements Scheduler {
                 applied.tag().position(), applied.outcomes().toArray(Outcome[]::new), applied.reasons(), null, 0, 0));
     }
 
-    private ShortfallClient client() {
+    ShortfallClient client() {
         return (ShortfallClient) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ShortfallClient.class},
@@ -195,9 +202,12 @@ final class SimulatedNode implements Scheduler {
     }
 
     private synchronized CompletableFuture<List<Ack>> submit(List<?> inputs) {
-        List<Ack> acks = inputs.stream().map(input -> submit((Input) input)).toList();
+        List<Ack> acks = losesNextBatch
+                ? List.of()
+                : inputs.stream().map(input -> submit((Input) input)).toList();
         if (losesNextOutcome && !inputs.isEmpty()) {
             losesNextOutcome = false;
+            losesNextBatch = false;
             return CompletableFuture.failedFuture(
                     new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "the outcome is lost"));
         }

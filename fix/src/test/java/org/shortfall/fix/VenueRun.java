@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,9 +28,9 @@ import org.shortfall.provision.Topologies;
  * numbering after a Logout, while nodes die and shards stall. An unruly one also destroys reports that have not arrived.
  */
 final class VenueRun implements AutoCloseable {
-    private static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
-    private static final ClusterConfig CLUSTER = Topologies.local(2, Topologies.DEFAULT_BASE_PORT, false);
-    private static final List<String> ACCOUNTS = Stream.of(1, 2)
+    static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
+    static final ClusterConfig CLUSTER = Topologies.local(2, Topologies.DEFAULT_BASE_PORT, false);
+    static final List<String> ACCOUNTS = Stream.of(1, 2)
             .flatMap(shard -> IntStream.range(0, 99)
                     .mapToObj(number -> "A" + number)
                     .filter(name -> CLUSTER.shardOf(name) == shard)
@@ -51,7 +52,7 @@ final class VenueRun implements AutoCloseable {
     private final boolean isReckless;
     private final List<LedgerShard> shards;
     private final List<SimulatedNode> nodes = new ArrayList<>();
-    private final ModelTrades trades;
+    private final VenueTrades trades;
     private final ModelVenue venue;
     private final List<Report> sent = new ArrayList<>();
     private final List<Report> heldBack = new ArrayList<>();
@@ -67,6 +68,10 @@ final class VenueRun implements AutoCloseable {
     private boolean hasUnsignedReports;
 
     VenueRun(long seed, Conduct conduct) {
+        this(seed, conduct, ModelTrades::new);
+    }
+
+    VenueRun(long seed, Conduct conduct, BiFunction<Timeline, List<String>, VenueTrades> model) {
         isUnruly = conduct != Conduct.WELL_BEHAVED;
         isReckless = conduct == Conduct.RECKLESS;
         time = new Timeline(seed);
@@ -75,7 +80,7 @@ final class VenueRun implements AutoCloseable {
         ACCOUNTS.forEach(account -> shardOf(account).save(new Account(account, Method.RULES, BigDecimal.ZERO)));
         Stream.of("a1", "b2", "c1")
                 .forEach(name -> nodes.add(start(CLUSTER.node(name), new SimulatedNode.Disk(SESSION))));
-        trades = new ModelTrades(time, ACCOUNTS);
+        trades = model.apply(time, ACCOUNTS);
         venue = new ModelVenue(time, SESSION, !isUnruly || time.chance(0.8));
     }
 
@@ -94,10 +99,11 @@ final class VenueRun implements AutoCloseable {
         time.pass(PROMISED);
         if (!venue.keepsReports()) {
             venue.send(trades.next(), false);
+            trades.rest().forEach(report -> venue.send(report, false));
         }
         time.pass(PROMISED);
         check();
-        if (!isUnruly && !mayBeFlagged) {
+        if (!isUnruly && !mayBeFlagged && ACCOUNTS.stream().noneMatch(trades::mayFlag)) {
             // A dead connection that was accepted late has a gap until its heartbeats are missed.
             if (unflagged() < ACCOUNTS.size()) {
                 time.pass(Duration.ofMinutes(1));
@@ -167,8 +173,7 @@ final class VenueRun implements AutoCloseable {
                 }
             }
             case 1 -> {
-                // A new day's first reports can be told from failed Logons only once they have come.
-                if (isSettled || (hasSavedReport() && !(isLogoutOfOldNumbering && venue.isLoggedOn()))) {
+                if (isSettled || hasSavedReport()) {
                     venue.loseStore();
                 }
             }
@@ -312,6 +317,7 @@ final class VenueRun implements AutoCloseable {
         shards.forEach(LedgerShard::comeBack);
         nodes.forEach(each -> each.killAfterInputs(Integer.MAX_VALUE));
         sendHeldBack();
+        trades.rest().forEach(this::send);
     }
 
     private void check() {

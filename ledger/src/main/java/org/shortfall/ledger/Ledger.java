@@ -34,6 +34,7 @@ import org.shortfall.margin.engine.Book;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.FillTrace;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
@@ -530,6 +531,10 @@ public final class Ledger {
     public void sightings(
             String source, @Nullable LocalDate date, List<String> execIds, Consumer<List<Sighting>> done) {
         applyThread.execute(() -> done.accept(state.sections.reports.sightings(source, date, execIds)));
+    }
+
+    public void fillTraces(String source, Consumer<List<FillTrace>> done) {
+        applyThread.execute(() -> done.accept(state.sections.traces.of(source)));
     }
 
     public void sessionCopies(String session, Consumer<List<SessionCopy>> done) {

@@ -32,6 +32,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
+import org.shortfall.model.FillTrace;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InputKind;
@@ -268,7 +269,15 @@ final class EveryKindJournal {
                         random.nextBoolean(),
                         List.of(new Charge(pick(List.of("commission", "fee")), pick(List.of("", "EUR")), amount())),
                         random.nextBoolean(),
-                        null);
+                        null,
+                        random.nextBoolean() ? null : "o" + random.nextInt(3),
+                        random.nextBoolean());
+            case FILL_TRACE ->
+                FillTrace.of(
+                        (Execution) input(InputKind.EXECUTION),
+                        "o" + random.nextInt(3),
+                        pick(List.of(FillTrace.Form.values())),
+                        random.nextBoolean());
             case REVOKE_TOKEN -> new RevokeToken(token());
             case SCENARIOS ->
                 new Scenarios(

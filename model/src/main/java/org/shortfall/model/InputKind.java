@@ -33,6 +33,7 @@ public enum InputKind {
     FILL("Fill", Fill.class, V1, Role.FILLS),
     FILL_BUST("FillBust", FillBust.class, V1, Role.FILLS),
     FILL_CORRECTION("FillCorrection", FillCorrection.class, V1, Role.FILLS),
+    FILL_TRACE("fill-trace", FillTrace.class, V5, Role.ADMIN),
     GAP_DISMISSAL("gap-dismissal", GapDismissal.class, V3, Role.ADMIN),
     INSTRUMENT("Instrument", Instrument.class, V1, Role.ADMIN),
     INSTRUMENT_CHANGE("instrument-change", InstrumentChange.class, V2, Role.ADMIN),

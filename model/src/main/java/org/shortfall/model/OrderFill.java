@@ -1,5 +1,7 @@
 package org.shortfall.model;
 
+import java.util.List;
+
 /**
  * An execution, with the order that it fills. A venue may give a spread's legs both in a summary and in reports of their
  * own, without marking those as legs, and only one form may be booked. So the shard refuses this with
@@ -23,17 +25,9 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** Begins an alias that only helps to find a leg. If several legs are given the same one, the first keeps it. */
     public static final String HINT = "hint of ";
 
-    /** Follow a sort of charge, in the names that note which form of an order's spreads has it booked. */
-    public static final String IN_LEGS = " in legs of ";
-
-    public static final String IN_SUMMARIES = " in summaries of ";
-
     /** Whether a name is made of an order's id or a trade's figures, so that two venues' trades can share it. */
     public static boolean isMadeUp(String execId) {
-        return execId.startsWith(FIRST_FILL)
-                || execId.startsWith(HINT)
-                || execId.contains(IN_LEGS)
-                || execId.contains(IN_SUMMARIES);
+        return execId.startsWith(FIRST_FILL) || execId.startsWith(HINT);
     }
 
     public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
@@ -60,6 +54,12 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** The same, once it is known to be a spread that is booked from the reports of its legs. */
     public static ExecutionId fromReports(ExecutionId report, String order) {
         return choice(report, order, Side.BUY);
+    }
+
+    /** What is saved, one or another, once a fill of the order has been booked from a report of its own. */
+    public static List<ExecutionId> signsOfReports(ExecutionId report, String order) {
+        return List.of(
+                fromReports(report, order), firstFill(report, order, Side.BUY), firstFill(report, order, Side.SELL));
     }
 
     private static ExecutionId choice(ExecutionId report, String order, Side form) {

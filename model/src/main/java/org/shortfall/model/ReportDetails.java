@@ -9,13 +9,18 @@ import org.jspecify.annotations.Nullable;
  * @param id that of the report
  * @param namesNoKind its instrument has only a name, which may be the root of the contract that was traded
  * @param busted what a bust says of its trade
+ * @param order the one that it names; null if it names none and is no part of a spread
+ * @param isOfSummary its charges are those of all the legs of a spread, and lie on this one
  */
 public record ReportDetails(
         ExecutionId id,
         boolean isOfTrade,
         List<Charge> charges,
         boolean namesNoKind,
-        @Nullable Busted busted) implements Input.ForAccount {
+        @Nullable Busted busted,
+        @Nullable String order,
+        boolean isOfSummary)
+        implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
     /** Whatever is not stated is empty or zero. */
@@ -24,6 +29,13 @@ public record ReportDetails(
     public ReportDetails {
         Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
         charges = List.copyOf(charges);
+        Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
+    }
+
+    /** For a report that names no order. */
+    public ReportDetails(
+            ExecutionId id, boolean isOfTrade, List<Charge> charges, boolean namesNoKind, @Nullable Busted busted) {
+        this(id, isOfTrade, charges, namesNoKind, busted, null, false);
     }
 
     @Override

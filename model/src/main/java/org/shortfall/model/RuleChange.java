@@ -14,11 +14,12 @@ public enum RuleChange {
     // Drop copies.
     GAPS_FLAG_EVERY_ACCOUNT(
             V5, "A gap in a source's reports flags every account, since any may have made a first trade."),
+    FILLS_LEAVE_TRACES(V5, "A shard keeps each drop copy's latest fills, for the node that takes its session up."),
     FEES_WITH_THEIR_FILL(V5, "A report's fees are booked with its fill, and undone with it."),
     EVERY_NAME_OF_A_TRADE(
             V5, "A trade is known by its aliases and on a neighbouring date, and a dismissed one is kept."),
     TRADES_UNDER_TWO_SOURCES(
-            V5, "An execution that another source has with the same figures and time flags its account."),
+            V5, "An execution that another source has with the same ExecID and figures flags its account."),
     AMENDMENTS_READ_AGAINST_TRADES(
             V5, "A bust's figures are compared, and a correction's instrument outlasts the next."),
     REFUSED_TRADES_FLAGGED(V5, "A trade that a shard has no place for, or skips, flags its account."),

@@ -16,6 +16,11 @@ public record UnbookedAmendment(
         content = Reason.storable(content);
     }
 
+    /** Its content begins with its kind. */
+    public boolean isBust() {
+        return content.startsWith("bust");
+    }
+
     @Override
     public String account() {
         return report.account();

@@ -14,7 +14,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.OrderFill;
 
 /**
- * Finds a booked leg by its figures and time, for a node that has taken a session up between a spread's two forms. Each
+ * Finds a booked leg by its figures and time, where its other form comes on another session, or long after it. Each
  * such leg is given an alias that is made of those, and another once it is paired with its other form.
  */
 record BookedLegs(Sightings sightings) {
@@ -35,12 +35,28 @@ record BookedLegs(Sightings sightings) {
         return new ExecutionAlias(booked.derived(PAIRED), booked.execId());
     }
 
+    static Stream<ExecutionId> signsOfPair(ExecutionId leg) {
+        return Stream.of(leg, leg.derived(PAIRED));
+    }
+
+    boolean isPaired(ExecutionId booked) {
+        return sightings.has(booked.derived(PAIRED));
+    }
+
+    /** The booked leg that this one has been made a name of. */
+    Optional<ExecutionId> namedBy(ExecutionId leg) {
+        return sightings.among(List.of(leg)).stream()
+                .flatMap(seen -> sightings.tradeOf(seen).stream())
+                .map(trade -> leg.withExecId(trade.id().execId()))
+                .filter(booked -> !booked.equals(leg))
+                .findFirst();
+    }
+
     /** The same leg, if that was booked in the other form and has not been paired. */
     Optional<Execution> twinOf(Execution leg, boolean isInSummary) {
         return sightings.among(namesOfTwin(leg, isInSummary).toList()).stream()
                 .flatMap(seen -> sightings.tradeOf(seen).stream())
-                .filter(twin -> SpreadOrder.isSameTime(twin.timeNs(), leg.timeNs())
-                        && !sightings.has(paired(twin.id()).id()))
+                .filter(twin -> SpreadOrder.isSameTime(twin.timeNs(), leg.timeNs()) && !isPaired(twin.id()))
                 .findFirst();
     }
 

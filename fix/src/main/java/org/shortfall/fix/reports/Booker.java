@@ -1,11 +1,13 @@
 package org.shortfall.fix.reports;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -64,9 +66,14 @@ public final class Booker {
         return book(messages, System.nanoTime());
     }
 
+    /** Precedes each Logon's messages. It never waits. */
+    public void takeUp() {
+        planner.spreads.takeUp();
+    }
+
     private CompletableFuture<List<Settled>> save(Planner.Planned planned) {
         return submit(planned.batch().inputs)
-                .thenComposeAsync(outcomes -> settle(planned.plans(), outcomes.iterator()), Thread::startVirtualThread)
+                .thenComposeAsync(outcomes -> settle(planned, outcomes.iterator()), Thread::startVirtualThread)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         unsaved.answered(planned.batch());
@@ -77,14 +84,19 @@ public final class Booker {
     }
 
     /** A shard refuses an order's fill if the order is booked from summaries. Such a message is planned again, with look-ups. */
-    private CompletableFuture<List<Settled>> settle(List<Plan> plans, Iterator<Judged> outcomes) {
+    private CompletableFuture<List<Settled>> settle(Planner.Planned planned, Iterator<Judged> outcomes) {
+        List<Plan> plans = planned.plans();
+        planned.lateShards().forEach(planner::recall);
         List<Settled> settled = new ArrayList<>(plans.size());
-        List<Input> doubts = new ArrayList<>();
+        Set<Input> lateDoubts = planner.spreads.lateDoubts();
+        List<Input> doubts = new ArrayList<>(lateDoubts);
         List<Integer> refused = new ArrayList<>();
         for (Plan plan : plans) {
             settled.add(settle(plan, outcomes, doubts, () -> refused.add(settled.size())));
         }
-        CompletableFuture<?> doubted = doubts.isEmpty() ? completedFuture(doubts) : submitDoubts(doubts);
+        CompletableFuture<?> doubted = doubts.isEmpty()
+                ? completedFuture(doubts)
+                : submitDoubts(doubts).thenRun(() -> doubts.forEach(lateDoubts::remove));
         if (refused.isEmpty()) {
             return doubted.thenApply(_ -> settled);
         }
@@ -172,12 +184,12 @@ public final class Booker {
     }
 
     private CompletableFuture<List<Judged>> isolate(List<Input> inputs, Throwable failure) {
-        if (!(failure.getCause() instanceof ShortfallException refusal)
-                || refusal.reason() != ShortfallException.Reason.INVALID) {
+        if (!isInvalid(failure)) {
             return CompletableFuture.failedFuture(failure);
         }
         if (inputs.size() == 1) {
-            return completedFuture(List.of(new Judged(Outcome.REFUSED, String.valueOf(refusal.getMessage()))));
+            String cause = String.valueOf(requireNonNull(failure.getCause()).getMessage());
+            return completedFuture(List.of(new Judged(Outcome.REFUSED, cause)));
         }
         int half = inputs.size() / 2;
         return submit(inputs.subList(0, half))
@@ -185,6 +197,12 @@ public final class Booker {
                         submit(inputs.subList(half, inputs.size())),
                         (first, second) ->
                                 Stream.concat(first.stream(), second.stream()).toList());
+    }
+
+    /** Whether the cluster has refused the call that failed so, as a node of an older release does with what it does not know. */
+    public static boolean isInvalid(Throwable wrapped) {
+        return wrapped.getCause() instanceof ShortfallException refusal
+                && refusal.reason() == ShortfallException.Reason.INVALID;
     }
 
     private static Judged judged(Ack ack) {

@@ -22,18 +22,19 @@ record Extras(
         boolean isPossResend) {
     static final Extras NONE = new Extras(List.of(), "", false, null, "", false);
 
-    Extras withCharges(List<Charge> others) {
-        return new Extras(others, flaw, namesNoKind, busted, execId, isPossResend);
-    }
-
-    Extras withFlaw(String why) {
-        return new Extras(List.of(), why, namesNoKind, busted, execId, isPossResend);
-    }
-
     /** Empty if there is nothing to say. */
-    List<ReportDetails> details(ExecutionId id, boolean isOfTrade) {
-        return charges.isEmpty() && !namesNoKind && busted == null
-                ? List.of()
-                : List.of(new ReportDetails(id, isOfTrade, charges, namesNoKind, busted));
+    List<ReportDetails> details(ExecutionId id, Notice notice) {
+        if (charges.isEmpty() && !namesNoKind && busted == null) {
+            return List.of();
+        }
+        // An amendment is of its trade's order, whichever it names.
+        String order = switch (notice) {
+            case Notice.Traded traded -> traded.isLeg() || !traded.order().isEmpty() ? traded.order() : null;
+            case Notice.Spread spread -> spread.order();
+            case Notice.Amended _, Notice.SpreadAmended _ -> null;
+        };
+        boolean isOfTrade = notice instanceof Notice.Traded || notice instanceof Notice.Spread;
+        boolean isOfSummary = notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended;
+        return List.of(new ReportDetails(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary));
     }
 }

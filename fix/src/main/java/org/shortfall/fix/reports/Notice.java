@@ -9,8 +9,14 @@ import org.shortfall.model.Quantity;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
 sealed interface Notice {
-    /** Empty if it names none. */
-    String order();
+    default String account() {
+        return switch (this) {
+            case Traded traded -> traded.execution.account();
+            case Spread spread -> spread.id.account();
+            case Amended amended -> amended.target.id.account();
+            case SpreadAmended amended -> amended.target.id.account();
+        };
+    }
 
     /** Its fills, if it reports a new trade that has other names than its ExecID. */
     default List<CapturedFill> captured() {
@@ -79,20 +85,10 @@ sealed interface Notice {
      *
      * @param needsItsTrade its figures depend on the instrument that was traded, which it does not name
      */
-    record Amended(Target target, @Nullable Figures figures, boolean needsItsTrade) implements Notice {
-        @Override
-        public String order() {
-            return target.order();
-        }
-    }
+    record Amended(Target target, @Nullable Figures figures, boolean needsItsTrade) implements Notice {}
 
     /** The same for all the legs of a summary. */
-    record SpreadAmended(Target target, boolean isBust, List<Execution> legs) implements Notice {
-        @Override
-        public String order() {
-            return target.order();
-        }
-    }
+    record SpreadAmended(Target target, boolean isBust, List<Execution> legs) implements Notice {}
 
     /** What a correction gives its trade. The instrument is empty if it stays. */
     record Figures(String instrument, Quantity size, long price) {}
@@ -107,7 +103,6 @@ sealed interface Notice {
      */
     record Target(
             ExecutionId id,
-            String order,
             List<String> refs,
             boolean isDated,
             long timeNs,

@@ -3,7 +3,9 @@ package org.shortfall.fix.reports;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Quantity;
@@ -96,14 +98,21 @@ final class PlainFills {
         return false;
     }
 
+    Set<ExecutionId> ids(String source) {
+        return slots.stream().map(slot -> idOf(slot, source)).collect(Collectors.toSet());
+    }
+
+    private static ExecutionId idOf(Slot slot, String source) {
+        Side side = slot.isSale ? Side.SELL : Side.BUY;
+        return new ExecutionId(source, LocalDate.ofEpochDay(slot.tradeDay), text(slot, 2), text(slot, 1), side);
+    }
+
     private static void addIfOf(Slot slot, ExecutionId report, String order, List<Execution> found) {
         if (slot.tradeDay == report.tradeDate().toEpochDay()
                 && text(slot, 0).equals(order)
                 && text(slot, 1).equals(report.account())) {
-            LocalDate date = report.tradeDate();
-            Side side = slot.isSale ? Side.SELL : Side.BUY;
             found.add(new Execution(
-                    new ExecutionId(report.source(), date, text(slot, 2), report.account(), side),
+                    idOf(slot, report.source()),
                     text(slot, 3),
                     text(slot, 4),
                     new Quantity(slot.sizeMillionths),

@@ -7,15 +7,16 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.FillTrace;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Report;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.naming.Directory;
@@ -53,16 +54,17 @@ final class Planner {
     }
 
     /** The batch has each plan's inputs in the order above, but those for later come after all the rest. */
-    record Planned(List<Plan> plans, Unsaved.Batch batch) {}
+    record Planned(List<Plan> plans, Unsaved.Batch batch, Set<Integer> lateShards) {}
+
+    final SpreadsByShard spreads;
 
     private final FixSession session;
     private final ClusterDirectory directory;
     private final Unsaved unsaved;
     private final Sightings sightings;
-    private final Spreads spreads;
     private final Targets targets;
     private final Namesakes namesakes;
-    private final SpreadCharges spreadCharges;
+    private final UnpricedCharges unpriced;
     private ReportReader reader;
 
     /** Whether a correction in this batch states charges, which must not pass those of its trade. */
@@ -74,8 +76,8 @@ final class Planner {
         this.unsaved = unsaved;
         sightings = new Sightings(client, unsaved);
         reader = new ReportReader(session, Directory.of(List.of()));
-        spreads = new Spreads(sightings);
-        spreadCharges = new SpreadCharges(sightings, spreads);
+        spreads = new SpreadsByShard(session.source(), client, sightings);
+        unpriced = new UnpricedCharges(sightings);
         namesakes = new Namesakes(sightings);
         targets = new Targets(sightings, spreads);
     }
@@ -87,6 +89,11 @@ final class Planner {
     /** For messages whose {@link OrderFill}s were refused. */
     synchronized Planned planAgain(List<Meaning> meanings) {
         return plan(meanings, true);
+    }
+
+    /** See {@link SpreadsByShard#recallFor}. */
+    synchronized void recall(int shard) {
+        spreads.recall(shard);
     }
 
     private List<Meaning> read(List<String> messages, Directory instruments) {
@@ -102,10 +109,12 @@ final class Planner {
 
     private Planned plan(List<Meaning> meanings, boolean wereRefused) {
         sightings.beginBatch();
-        correctsCharges = meanings.stream()
-                .anyMatch(meaning -> meaning.amends() != null
-                        && meaning.extras().stream()
-                                .anyMatch(extras -> !extras.charges().isEmpty()));
+        Set<Integer> lateShards = spreads.recallFor(meanings);
+        correctsCharges = targets.holdsAny()
+                || meanings.stream()
+                        .anyMatch(meaning -> meaning.amends() != null
+                                && meaning.extras().stream()
+                                        .anyMatch(extras -> !extras.charges().isEmpty()));
         List<ExecutionId> wanted = new ArrayList<>();
         for (Meaning meaning : meanings) {
             meaning.refused().forEach(trade -> wanted.add(trade.id()));
@@ -118,15 +127,19 @@ final class Planner {
         if (!wanted.isEmpty()) {
             sightings.fetch(wanted);
         }
-        Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin());
+        Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin(), lateShards);
+        List<Input> inputs = planned.batch.inputs;
+        Set<Meaning> released = new HashSet<>();
         try {
             for (Meaning meaning : meanings) {
-                add(plan(meaning, wereRefused), planned);
+                Plan plan = plan(meaning, wereRefused);
+                int first = inputs.size();
+                add(plan, planned);
+                plan.notes.addAll(addHeld(inputs, first, released));
             }
-            planned.plans.forEach(plan -> plan.later.forEach(planned.batch.inputs::add));
-            if (targets.holdsAny()) {
-                addHeld(planned.batch.inputs);
-            }
+            int firstLater = inputs.size();
+            planned.plans.forEach(plan -> plan.later.forEach(inputs::add));
+            addHeld(inputs, firstLater, released);
         } catch (RuntimeException e) {
             unsaved.failed(planned.batch);
             throw e;
@@ -141,10 +154,16 @@ final class Planner {
         plan.notes.forEach(planned.batch.inputs::add);
     }
 
-    /** Adds the corrections that were held for the batch's trades, and then those that were held for them. They have had their answers. */
-    private void addHeld(List<Input> inputs) {
-        Set<Meaning> added = new HashSet<>();
-        for (int i = 0; i < inputs.size(); i++) {
+    /**
+     * Adds the corrections that were held for the trades from {@code first} on, and then those that were held for them, and returns
+     * what it has added. They have had their answers.
+     */
+    private List<Input> addHeld(List<Input> inputs, int first, Set<Meaning> added) {
+        if (!targets.holdsAny()) {
+            return List.of();
+        }
+        int end = inputs.size();
+        for (int i = first; i < inputs.size(); i++) {
             ExecutionId name = switch (Unsaved.withoutOrder(inputs.get(i))) {
                 case Report report -> (ExecutionId) report.id();
                 case ExecutionAlias alias -> alias.id();
@@ -157,20 +176,23 @@ final class Planner {
                 }
             }
         }
+        return List.copyOf(inputs.subList(end, inputs.size()));
     }
 
     /** Those of the common notices. The rest are rare enough to ask for themselves. */
     private void addLookUps(Notice notice, boolean wasRefused, List<ExecutionId> wanted) {
         switch (notice) {
             case Notice.Traded traded
-            when wasRefused || spreads.asksAbout(traded) -> {
+            when wasRefused || spreads.of(notice.account()).asksAbout(traded) -> {
                 wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
-                wanted.addAll(BookedLegs.toLookUp(traded.execution(), false));
+                wanted.addAll(spreads.of(notice.account()).toLookUp(traded.execution(), traded.order(), false));
             }
             case Notice.Spread spread -> {
                 wanted.addAll(Spreads.signs(spread.id(), spread.order()));
                 wanted.addAll(Spreads.namesInAFile(spread));
-                spread.legs().forEach(leg -> wanted.addAll(BookedLegs.toLookUp(leg, true)));
+                for (Execution leg : spread.legs()) {
+                    wanted.addAll(spreads.of(notice.account()).toLookUp(leg, spread.order(), true));
+                }
             }
             case Notice.Amended amended ->
                 amended.target()
@@ -224,11 +246,14 @@ final class Planner {
         }
         Step step = step(notice, extras, wasRefused, plan.meaning);
         step.reports().forEach(plan.reports::add);
-        step.notes().forEach(plan.notes::add);
+        step.notes().forEach(note -> addNote(note, plan));
         if (notice instanceof Notice.Spread spread
                 && spread.legs().isEmpty()
                 && !extras.charges().isEmpty()) {
-            spreadCharges.ofUnpriced(spread, extras.charges(), plan.notes);
+            unpriced.ofSummary(
+                    spread,
+                    spreads.of(notice.account()).orderOf(spread.id(), spread.order()),
+                    note -> addNote(note, plan));
             return plan.refused(step.refusal());
         }
         if (!step.refusal().isEmpty()) {
@@ -239,7 +264,6 @@ final class Planner {
                 ExecutionId id = traded.execution().id();
                 ExecutionId asRead = ((Notice.Traded) read).execution().id();
                 plan.later.addAll(Namesakes.otherName(asRead, id, extras));
-
                 yield id;
             }
             case Notice.Spread spread -> {
@@ -252,14 +276,16 @@ final class Planner {
             case Notice.Amended _, Notice.SpreadAmended _ ->
                 (ExecutionId) ((Report) step.reports().getFirst()).id();
         };
-        boolean isOfTrade = plan.meaning.amends() == null;
-        Extras own = withChargesToBook(notice, extras, charged, plan.notes);
-        own.details(charged, isOfTrade)
-                .forEach((!isOfTrade ? plan.before : correctsCharges ? plan.notes : plan.later)::add);
-        if (own.flaw().isEmpty()) {
+        extras.details(charged, notice).forEach(details -> addNote(details, plan));
+        if (notice instanceof Notice.Traded traded) {
+            spreads.of(charged.account())
+                    .orderOf(charged, traded.order())
+                    .ifPresent(order -> unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan)));
+        }
+        if (extras.flaw().isEmpty()) {
             return plan;
         }
-        String cause = "the trade is booked without its charges: " + own.flaw();
+        String cause = "the trade is booked without its charges: " + extras.flaw();
         plan.notes.add(new UnbookedReport(
                 charged.source(),
                 charged.tradeDate(),
@@ -271,21 +297,14 @@ final class Planner {
         return plan.refused(cause);
     }
 
-    private Extras withChargesToBook(Notice notice, Extras extras, ExecutionId charged, List<Input> notes) {
-        String order = notice.order();
-        List<Charge> stated = extras.charges();
-        if (order.isEmpty()) {
-            return extras;
-        } else if (notice instanceof Notice.Traded traded) {
-            List<Charge> taken = spreadCharges.ofFill(traded, stated, notes);
-            return stated.isEmpty() ? extras : extras.withCharges(taken);
-        } else if (stated.isEmpty()) {
-            return extras;
-        }
-        boolean isSummary = !(notice instanceof Notice.Amended);
-        return !(notice instanceof Notice.Spread) && spreadCharges.hasOtherForm(charged, order, isSummary, notes)
-                ? extras.withFlaw("its order has charges from " + (isSummary ? "the reports of its legs" : "summaries"))
-                : extras.withCharges(spreadCharges.ofThisForm(stated, charged, order, isSummary, notes));
+    private void addNote(Input note, Plan plan) {
+        List<Input> place = switch (note) {
+            case ReportDetails details ->
+                !details.isOfTrade() ? plan.before : correctsCharges ? plan.notes : plan.later;
+            case FillTrace trace when trace.form() == FillTrace.Form.PLAIN -> plan.later;
+            default -> plan.notes;
+        };
+        place.add(note);
     }
 
     private static void addClaims(Input report, Meaning meaning, List<Input> notes) {
@@ -309,8 +328,8 @@ final class Planner {
             return new Step(List.of(), List.of(Step.unbooked(captured.getFirst().fill(), cause)), cause);
         }
         Step step = switch (notice) {
-            case Notice.Traded traded -> spreads.fill(traded, wasRefused);
-            case Notice.Spread spread -> spreads.summary(spread);
+            case Notice.Traded traded -> spreads.of(notice.account()).fill(traded, wasRefused);
+            case Notice.Spread spread -> spreads.of(notice.account()).summary(spread, extras.charges());
             case Notice.Amended amended -> targets.amendment(amended, meaning, extras.execId());
             case Notice.SpreadAmended amended -> targets.amendment(amended, meaning);
         };

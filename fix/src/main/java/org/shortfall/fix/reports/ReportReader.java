@@ -304,9 +304,12 @@ final class ReportReader {
     }
 
     private static Notice.Target target(Heading heading, Side side) {
+        ExecutionId id = heading.id(side);
+        if (heading.refs().getFirst().equals(id.execId())) {
+            throw new InvalidInputException(Field.EXEC_REF_ID + " is the report's own " + Field.EXEC_ID);
+        }
         return new Notice.Target(
-                heading.id(side),
-                requireNonNullElse(Heading.ifReadable(heading::order), ""),
+                id,
                 heading.refs(),
                 heading.isDated(),
                 heading.timeNs(),

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.client.ShortfallException;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
@@ -65,8 +64,7 @@ final class Sightings {
         try {
             client.submitAll(List.of(stray)).join();
         } catch (CompletionException e) {
-            if (!(e.getCause() instanceof ShortfallException refusal)
-                    || refusal.reason() != ShortfallException.Reason.INVALID) {
+            if (!Booker.isInvalid(e)) {
                 throw e;
             }
         }

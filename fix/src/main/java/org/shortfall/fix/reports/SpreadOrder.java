@@ -9,42 +9,74 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.FillTrace;
 
 /** An order's recent fills. It pairs each leg of a summary with the report of its own that has the same figures. */
 final class SpreadOrder {
     private final Map<ExecutionId, Execution> reported = new LinkedHashMap<>();
     private final Map<ExecutionId, Execution> summarised = new LinkedHashMap<>();
     private final Map<ExecutionId, ExecutionId> twins = new HashMap<>();
+
     /** The summaries whose charges wait for a leg, by the second of their time. */
-    private final Map<Long, Map<ExecutionId, Unpriced>> unpriced = new HashMap<>();
+    private final Map<Long, Map<ExecutionId, FillTrace>> unpriced = new HashMap<>();
 
     /** By second, the reports of the leg that came first. Each fill of the spread has one. */
     private final Map<Long, List<Execution>> firstLegs = new HashMap<>();
 
-    private final Map<ExecutionId, Unpriced> borne = new HashMap<>();
+    private final Map<ExecutionId, FillTrace> borne = new HashMap<>();
+    private final Map<ExecutionId, FillTrace> summaries = new HashMap<>();
 
     boolean hasSummary;
     boolean hasMarkedLeg;
+    private boolean hasReport;
 
     /** How many orders the session had turned to when it last turned to this one. */
     long turn;
 
-    /** A summary that states charges, and gives no leg a price. */
-    record Unpriced(Notice.Spread spread, List<Charge> charges) {}
+    /** One that is not booked shows that the other form has come, though that may be forgotten. A repeat changes nothing. */
+    void add(FillTrace trace) {
+        boolean isSummary = trace.form() == FillTrace.Form.SUMMARY;
+        hasSummary |= isSummary || !trace.isBooked();
+        hasReport |= !isSummary || (!trace.isBooked() && !trace.fills().isEmpty());
+        hasMarkedLeg |= trace.form() == FillTrace.Form.MARKED_LEG;
+        trace.fills().forEach(leg -> add(leg, isSummary));
+        if (isSummary
+                && summaries.putIfAbsent(trace.id(), trace) == null
+                && !trace.charges().isEmpty()) {
+            unpriced.computeIfAbsent(secondOf(trace.timeNs()), _ -> new LinkedHashMap<>())
+                    .put(trace.id(), trace);
+        }
+    }
 
-    Unpriced addUnpriced(Notice.Spread spread, List<Charge> charges) {
-        Unpriced summary = new Unpriced(spread, charges);
-        unpriced.computeIfAbsent(secondOf(spread.timeNs()), _ -> new LinkedHashMap<>())
-                .put(spread.id(), summary);
-        return summary;
+    void add(Execution leg, boolean isInSummary) {
+        hasReport |= !isInSummary;
+        boolean isNew = (isInSummary ? summarised : reported).putIfAbsent(leg.id(), leg) == null;
+        if (isNew && !isInSummary && anyReported().orElseThrow().instrument().equals(leg.instrument())) {
+            firstLegs
+                    .computeIfAbsent(secondOf(leg.timeNs()), _ -> new ArrayList<>())
+                    .add(leg);
+        }
+    }
+
+    boolean has(FillTrace trace) {
+        return (trace.form() == FillTrace.Form.SUMMARY ? summaries : reported).containsKey(trace.id());
+    }
+
+    boolean hasReport() {
+        return hasReport;
+    }
+
+    /** The summary of this identity, if it states charges and gives no leg a price. */
+    Optional<FillTrace> unpriced(ExecutionId id) {
+        return Optional.ofNullable(summaries.get(id))
+                .filter(summary -> !summary.charges().isEmpty());
     }
 
     /** The legs that may yet be given a summary's charges, oldest first. */
-    List<ExecutionId> freeLegsFor(Unpriced summary) {
-        long timeNs = summary.spread.timeNs();
+    List<ExecutionId> freeLegsFor(FillTrace summary) {
+        long timeNs = summary.timeNs();
         return around(timeNs)
                 .flatMap(second -> firstLegs.getOrDefault(second, List.of()).stream())
                 .filter(leg -> isSameTime(leg.timeNs(), timeNs) && !borne.containsKey(leg.id()))
@@ -52,19 +84,21 @@ final class SpreadOrder {
                 .toList();
     }
 
-    void give(Unpriced summary, ExecutionId leg) {
+    void give(FillTrace summary, ExecutionId leg) {
         borne.put(leg, summary);
-        unpriced.getOrDefault(secondOf(summary.spread.timeNs()), new HashMap<>())
-                .remove(summary.spread.id());
+        unpriced.getOrDefault(secondOf(summary.timeNs()), new HashMap<>()).remove(summary.id());
     }
 
-    /** The one whose charges this leg bears, or else the oldest of its time that waits for a leg. */
-    Optional<Unpriced> unpricedFor(Execution leg) {
-        return Optional.ofNullable(borne.get(leg.id()))
-                .or(() -> around(leg.timeNs())
-                        .flatMap(second -> unpriced.getOrDefault(second, Map.of()).values().stream())
-                        .filter(summary -> isSameTime(summary.spread.timeNs(), leg.timeNs()))
-                        .findFirst());
+    /** The one whose charges this leg bears, or else those of its time that wait for a leg, oldest first. */
+    List<FillTrace> unpricedFor(Execution leg) {
+        FillTrace own = borne.get(leg.id());
+        if (own != null || unpriced.isEmpty()) {
+            return Stream.ofNullable(own).toList();
+        }
+        return around(leg.timeNs())
+                .flatMap(second -> unpriced.getOrDefault(second, Map.of()).values().stream())
+                .filter(summary -> isSameTime(summary.timeNs(), leg.timeNs()))
+                .toList();
     }
 
     private static long secondOf(long timeNs) {
@@ -76,26 +110,28 @@ final class SpreadOrder {
                 .boxed();
     }
 
-    /** Adds a leg, and returns the same leg in the other form if that has come. A repeat gets the same answer. */
-    Optional<ExecutionId> pair(Execution leg, boolean isInSummary) {
-        boolean isNew = (isInSummary ? summarised : reported).putIfAbsent(leg.id(), leg) == null;
-        if (isNew && !isInSummary && anyReported().orElseThrow().instrument().equals(leg.instrument())) {
-            firstLegs
-                    .computeIfAbsent(secondOf(leg.timeNs()), _ -> new ArrayList<>())
-                    .add(leg);
-        }
-        for (Execution other : (isInSummary ? reported : summarised).values()) {
-            if (!twins.containsKey(leg.id()) && !twins.containsKey(other.id()) && areAlike(leg, other)) {
-                twins.put(leg.id(), other.id());
-                twins.put(other.id(), leg.id());
-            }
-        }
-        return Optional.ofNullable(twins.get(leg.id()));
+    /** The same leg in the other form. It is the leg itself if the pair was made elsewhere. */
+    Optional<ExecutionId> twinOf(ExecutionId leg) {
+        return Optional.ofNullable(twins.get(leg));
+    }
+
+    /** Those in the other form with this leg's figures that are not known to be paired, oldest first. */
+    List<ExecutionId> possibleTwinsOf(Execution leg, boolean isInSummary) {
+        return (isInSummary ? reported : summarised)
+                .values().stream()
+                        .filter(other -> !twins.containsKey(other.id()) && areAlike(leg, other))
+                        .map(Execution::id)
+                        .toList();
+    }
+
+    void pair(ExecutionId one, ExecutionId other) {
+        twins.put(one, other);
+        twins.put(other, one);
     }
 
     /** Whether it has come only in the form that this leg is not in, and with a leg of the same figures. */
     boolean lacks(Execution leg, boolean isInSummary) {
-        return (isInSummary ? hasMarkedLeg && !hasSummary : reported.isEmpty())
+        return (isInSummary ? hasMarkedLeg && !hasSummary : !hasReport)
                 && (isInSummary ? reported : summarised).values().stream().anyMatch(other -> areAlike(leg, other));
     }
 
@@ -114,14 +150,13 @@ final class SpreadOrder {
         return reported.values().stream().findFirst();
     }
 
-    /** Whether some legs have come by themselves, and one of this summary's has not. */
-    boolean awaitsLegOf(String summary) {
-        return !reported.isEmpty()
-                && summarised.keySet().stream()
-                        .anyMatch(leg -> leg.execId().startsWith(summary + "/") && !twins.containsKey(leg));
+    List<ExecutionId> legsOf(String summary) {
+        return summarised.keySet().stream()
+                .filter(leg -> leg.execId().startsWith(summary + "/"))
+                .toList();
     }
 
     int size() {
-        return 1 + reported.size() + summarised.size() + unpriced.size();
+        return 1 + reported.size() + summarised.size() + summaries.size();
     }
 }

@@ -3,6 +3,7 @@ package org.shortfall.fix.reports;
 import static org.shortfall.model.OrderFill.firstFill;
 import static org.shortfall.model.OrderFill.fromReports;
 import static org.shortfall.model.OrderFill.fromSummaries;
+import static org.shortfall.model.OrderFill.signsOfReports;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -10,12 +11,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.FillTrace;
+import org.shortfall.model.FillTrace.Form;
 import org.shortfall.model.Input;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Quantity;
@@ -27,6 +33,9 @@ import org.shortfall.model.UnbookedReport;
  * is booked from whichever form comes first. That choice is saved as a fill of quantity 0, whose side stands for the
  * form, so it holds after a restart and for the copy at another site. A leg in the other form becomes an alias of the
  * booked one with its figures, and is a doubt for as long as there is none.
+ *
+ * <p>All that it remembers is made of {@link FillTrace}s, which the shard keeps too, and of pairs, which are aliases there. It never
+ * pairs a leg without asking whether that is paired already.
  */
 final class Spreads {
     private static final Side FROM_REPORTS = Side.BUY;
@@ -68,17 +77,80 @@ final class Spreads {
 
     /** Whether {@link #fill} will ask the cluster about it, as far as earlier batches show. */
     boolean asksAbout(Notice.Traded traded) {
-        return traded.isLeg() || (!traded.order().isEmpty() && isTracked(traded));
+        return traded.isLeg()
+                || orderOf(traded.execution().id(), traded.order()).isPresent();
     }
 
     /** Empty unless the order is known to be a spread, or may be one. */
     Optional<SpreadOrder> orderOf(ExecutionId report, String order) {
-        return order.isEmpty() ? Optional.empty() : Optional.ofNullable(recent.get(new Key(report, order)));
+        return order.isEmpty() || recent.isEmpty()
+                ? Optional.empty()
+                : Optional.ofNullable(recent.get(new Key(report, order)));
     }
 
-    private boolean isTracked(Notice.Traded traded) {
-        return !recent.isEmpty()
-                && recent.containsKey(new Key(traded.execution().id(), traded.order()));
+    /** The names that pairing this leg will ask for, as far as earlier batches show. */
+    List<ExecutionId> toLookUp(Execution leg, String order, boolean isInSummary) {
+        SpreadOrder known = recent.get(new Key(leg.id(), order));
+        Stream<ExecutionId> others = known == null
+                ? Stream.of()
+                : known.possibleTwinsOf(leg, isInSummary).stream().limit(1);
+        return Stream.concat(
+                        Stream.concat(Stream.of(leg.id()), others).flatMap(BookedLegs::signsOfPair),
+                        BookedLegs.toLookUp(leg, isInSummary).stream())
+                .toList();
+    }
+
+    /** Takes in what other nodes have read, as if it had been read here. */
+    void recall(List<FillTrace> traces) {
+        Set<ExecutionId> plainIds =
+                traces.isEmpty() ? Set.of() : plain.ids(traces.getFirst().id().source());
+        for (FillTrace trace : traces) {
+            SpreadOrder known = recent.get(new Key(trace.id(), trace.order()));
+            boolean isPlain = trace.form() == Form.PLAIN;
+            boolean isKnown = (known != null && known.has(trace)) || (isPlain && plainIds.contains(trace.id()));
+            if (!isKnown && !(isPlain && addIfPlain(trace.fills().getFirst(), trace.order()))) {
+                withOrder(trace.id(), trace.order(), order -> remember(trace, order));
+            }
+        }
+    }
+
+    /** About the summaries whose legs may have passed for plain fills, as those were read before these traces. */
+    List<UnbookedReport> doubtsOfUnseen(List<FillTrace> traces) {
+        return traces.stream()
+                .filter(trace -> trace.form() == Form.SUMMARY && trace.isBooked())
+                .filter(trace -> trace.fills().stream().anyMatch(leg -> plain.hasTwin(leg, true, 0, isOtherThan(trace)))
+                        || trace.fills().stream().allMatch(leg -> plain.hasTwin(leg, false, 0, isOtherThan(trace))))
+                .map(FillTrace::id)
+                .map(id -> new UnbookedReport(
+                        id.source(),
+                        id.tradeDate(),
+                        "",
+                        id.account(),
+                        null,
+                        "",
+                        "the legs of summary " + id.execId() + " may be booked under another " + Field.ORDER_ID
+                                + " too"))
+                .toList();
+    }
+
+    private static Predicate<String> isOtherThan(FillTrace summary) {
+        return order -> !order.equals(summary.order());
+    }
+
+    /** Returns false, and adds nothing, if its order may be a spread. */
+    private boolean addIfPlain(Execution fill, String order) {
+        if (order.isEmpty()) {
+            plain.add(fill, NO_ORDER, ++turns);
+            return true;
+        }
+        List<Execution> last = plain.of(fill.id(), order, 1);
+        if (orderOf(fill.id(), order).isPresent()
+                || (!last.isEmpty() && !last.getFirst().instrument().equals(fill.instrument()))) {
+            return false;
+        }
+        turns += last.isEmpty() ? 1 : 0;
+        plain.add(fill, order, turns);
+        return true;
     }
 
     /**
@@ -91,17 +163,10 @@ final class Spreads {
         if (!traded.isLeg() && mayBeUnmarkedLeg(fill, traded.order())) {
             return leftInDoubt(List.of(fill));
         }
-        if (traded.order().isEmpty() && !traded.isLeg()) {
-            plain.add(fill, NO_ORDER, ++turns);
-            return Step.of(List.of(fill));
-        }
-        if (!traded.isLeg() && !wasRefused && !isTracked(traded)) {
-            List<Execution> last = plain.of(fill.id(), traded.order(), 1);
-            if (last.isEmpty() || last.getFirst().instrument().equals(fill.instrument())) {
-                turns += last.isEmpty() ? 1 : 0;
-                plain.add(fill, traded.order(), turns);
-                return Step.of(List.of(new OrderFill(fill, traded.order())));
-            }
+        if (!traded.isLeg() && !wasRefused && addIfPlain(fill, traded.order())) {
+            return traded.order().isEmpty()
+                    ? Step.of(List.of(fill)).and(List.of(FillTrace.of(fill, "", Form.PLAIN, true)))
+                    : Step.of(List.of(new OrderFill(fill, traded.order())));
         }
         return withOrder(fill.id(), traded.order(), order -> possibleLeg(traded, order));
     }
@@ -118,16 +183,14 @@ final class Spreads {
                                 && booked.twinOf(fill, false).isPresent()))) {
             return leftInDoubt(List.of(fill));
         }
-        order.hasMarkedLeg |= traded.isLeg();
-        if (books && !traded.isLeg()) {
-            plain.add(fill, traded.order(), turns);
-        }
         boolean isSpread = traded.isLeg()
+                || !books
                 || order.hasSummary
                 || order.anyReported()
                         .filter(first -> !first.instrument().equals(fill.instrument()))
                         .isPresent();
-        Step step = take(order, List.of(fill), false, books);
+        Form form = traded.isLeg() ? Form.MARKED_LEG : isSpread ? Form.UNMARKED_LEG : Form.PLAIN;
+        Step step = take(order, FillTrace.of(fill, traded.order(), form, books));
         if (!books) {
             return step;
         }
@@ -147,17 +210,18 @@ final class Spreads {
         return sightings.toSave(new ExecutionAlias(id, fill.id().execId()));
     }
 
-    /** What is saved, one or another, once a fill of the order has been booked from a report of its own. */
-    private static List<ExecutionId> signsOfReports(ExecutionId report, String order) {
-        return List.of(
-                fromReports(report, order), firstFill(report, order, Side.BUY), firstFill(report, order, Side.SELL));
-    }
-
-    Step summary(Notice.Spread spread) {
+    Step summary(Notice.Spread spread, List<Charge> charges) {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
         List<Execution> legs = spread.legs();
-
+        Function<Boolean, FillTrace> trace = isBooked -> new FillTrace(
+                spread.id(),
+                spread.order(),
+                Form.SUMMARY,
+                spread.timeNs(),
+                legs,
+                isBooked,
+                legs.isEmpty() ? charges : List.of());
         return withOrder(spread.id(), spread.order(), order -> {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
@@ -167,7 +231,7 @@ final class Spreads {
                                     || !sightings
                                             .among(signsOfReports(spread.id(), spread.order()))
                                             .isEmpty())) {
-                        return take(order, legs, true, false)
+                        return take(order, trace.apply(false))
                                 .and(reported.map(leg -> choose(fromReports, leg))
                                         .orElse(List.of()));
                     }
@@ -183,14 +247,13 @@ final class Spreads {
                         return leftInDoubt(legs, "a trade is booked under the summary's own " + Field.EXEC_ID);
                     }
                     if (!legs.isEmpty()) {
-                        remember(new Summary(order, legs));
-                        return take(order, legs, true, true).and(choose(fromSummaries, legs.getFirst()));
+                        return take(order, trace.apply(true)).and(choose(fromSummaries, legs.getFirst()));
                     }
                     String firstLeg = ExecutionId.ofLeg(spread.id().execId(), 1);
                     UnbookedReport doubt = isChosen
                             ? unbooked(spread, spread.id().account(), firstLeg, null)
                             : unbooked(spread, spread.id().account(), fromReports.execId(), FROM_REPORTS);
-                    return new Step(List.of(), List.of(doubt), spread.flaw());
+                    return new Step(List.of(), List.of(doubt, remember(trace.apply(false), order)), spread.flaw());
                 })
                 .and(spread.legAccounts().stream()
                         .map(account -> unbooked(spread, account, fromReports.execId(), FROM_REPORTS))
@@ -200,16 +263,10 @@ final class Spreads {
     /** Whether a leg of this summary may still be booked from a report of its own. */
     boolean awaitsLegOf(ExecutionId leg, String summary) {
         return recent.entrySet().stream()
-                .anyMatch(order -> order.getKey().account().equals(leg.account())
-                        && order.getValue().awaitsLegOf(summary)
-                        && !sightings.has(fromSummaries(
-                                new ExecutionId(
-                                        leg.source(),
-                                        order.getKey().tradeDate,
-                                        leg.execId(),
-                                        leg.account(),
-                                        leg.side()),
-                                order.getKey().order)));
+                .filter(order -> order.getKey().account().equals(leg.account())
+                        && order.getKey().tradeDate.equals(leg.tradeDate()))
+                .flatMap(order -> order.getValue().legsOf(summary).stream())
+                .anyMatch(each -> !sightings.has(each));
     }
 
     /** Some venues give the legs other OrderIDs than their summary, and then nothing certain ties the two. */
@@ -219,11 +276,17 @@ final class Spreads {
                 .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
     }
 
-    private void remember(Summary summary) {
-        summary.legs.forEach(leg -> summaries.putLast(new Figures(leg), summary));
+    private FillTrace remember(FillTrace trace, SpreadOrder order) {
+        order.add(trace);
+        if (trace.isBooked() && trace.form() == Form.SUMMARY) {
+            trace.fills().forEach(leg -> summaries.putLast(new Figures(leg), new Summary(order, trace.fills())));
+        } else if (trace.isBooked() && trace.form() != Form.MARKED_LEG) {
+            plain.add(trace.fills().getFirst(), trace.order(), turns);
+        }
         while (summaries.size() > MOST_RECENT_FILLS) {
             summaries.pollFirstEntry();
         }
+        return trace;
     }
 
     /** With no mark either, a fill is tied to a summary only by its time, or by being the last of all its legs. This is on the hot path. */
@@ -231,7 +294,7 @@ final class Spreads {
         Summary summary = summaries.isEmpty() ? null : summaries.get(new Figures(fill));
         if (summary == null
                 || turns - summary.order.turn >= NEARBY_ORDERS
-                || summary.order.anyReported().isPresent()
+                || summary.order.hasReport()
                 || hasSummary(fill.id(), order)) {
             return false;
         }
@@ -278,14 +341,19 @@ final class Spreads {
                 List.of(), legs.stream().map(leg -> Step.unbooked(leg, cause)).toList(), cause);
     }
 
-    private Step take(SpreadOrder order, List<Execution> legs, boolean isSummary, boolean books) {
+    private Step take(SpreadOrder order, FillTrace trace) {
+        remember(trace, order);
+        boolean isSummary = trace.form() == Form.SUMMARY;
+        boolean books = trace.isBooked();
         List<Input> notes = new ArrayList<>();
-        for (Execution leg : legs) {
+        for (Execution leg : trace.fills()) {
             ExecutionId id = leg.id();
-            if (order.pair(leg, isSummary).isEmpty() && !books) {
-                booked.twinOf(leg, isSummary).ifPresent(earlier -> order.pair(earlier, !isSummary));
+            ExecutionId twin = order.twinOf(id)
+                    .or(() -> findTwin(order, leg, isSummary, books))
+                    .orElse(null);
+            if (twin != null) {
+                order.pair(id, twin);
             }
-            ExecutionId twin = order.pair(leg, isSummary).orElse(null);
             if (books && (isSummary || order.hasMarkedLeg)) {
                 notes.addAll(booked.hintOf(leg, isSummary));
             }
@@ -299,7 +367,29 @@ final class Spreads {
                                 .formatted(isSummary ? "the reports of its legs" : "summaries")));
             }
         }
-        return new Step(books ? legs : List.of(), notes, "");
+        notes.add(trace);
+        return new Step(books ? trace.fills() : List.of(), notes, "");
+    }
+
+    /** The one that it is paired with at the shard, or else the oldest with its figures that is not paired there. */
+    private Optional<ExecutionId> findTwin(SpreadOrder order, Execution leg, boolean isSummary, boolean books) {
+        ExecutionId id = leg.id();
+        Optional<ExecutionId> saved = books ? Optional.of(id).filter(booked::isPaired) : booked.namedBy(id);
+        if (saved.isPresent()) {
+            return saved;
+        }
+        List<ExecutionId> others = order.possibleTwinsOf(leg, isSummary);
+        for (int i = 0; i < others.size(); i++) {
+            if (i == 1) {
+                sightings.fetch(others.stream().flatMap(BookedLegs::signsOfPair).toList());
+            }
+            ExecutionId other = others.get(i);
+            if (books ? booked.namedBy(other).orElse(id).equals(id) : !booked.isPaired(other)) {
+                return Optional.of(other);
+            }
+            order.pair(other, other);
+        }
+        return books ? Optional.empty() : booked.twinOf(leg, isSummary).map(Execution::id);
     }
 
     /** A choice that is still on its way goes again, since this may be the batch that failed to save it. */
@@ -320,12 +410,12 @@ final class Spreads {
     }
 
     /** From here on the order is tracked, with whatever fills of it had passed for plain ones. */
-    private Step withOrder(ExecutionId report, String name, Function<SpreadOrder, Step> action) {
+    private <T> T withOrder(ExecutionId report, String name, Function<SpreadOrder, T> action) {
         Key key = new Key(report, name);
         SpreadOrder known = recent.get(key);
         SpreadOrder order = known == null ? new SpreadOrder() : known;
         if (known == null) {
-            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.pair(fill, false));
+            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.add(fill, false));
         }
         recentFills -= known == null ? 0 : known.size();
         order.turn = known != null && known.turn == turns ? turns : ++turns;

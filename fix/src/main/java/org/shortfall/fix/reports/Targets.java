@@ -41,12 +41,12 @@ final class Targets {
     private record Name(String account, String execId) {}
 
     private final Sightings sightings;
-    private final Spreads spreads;
+    private final SpreadsByShard spreads;
 
     /** Corrections that can be read only in their trade's terms, by its name, oldest first. */
     private final SequencedMap<Name, Map<ExecutionId, Meaning>> held = new LinkedHashMap<>();
 
-    Targets(Sightings sightings, Spreads spreads) {
+    Targets(Sightings sightings, SpreadsByShard spreads) {
         this.sightings = sightings;
         this.spreads = spreads;
     }
@@ -177,7 +177,7 @@ final class Targets {
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException("no leg is known by the summary that it names"));
         String summary = target.refs().get(firstLegs.indexOf(first.execId()));
-        if (target.refs().stream().anyMatch(ref -> spreads.awaitsLegOf(first, ref))) {
+        if (target.refs().stream().anyMatch(ref -> spreads.of(first.account()).awaitsLegOf(first, ref))) {
             throw new InvalidInputException("not every leg of the summary that it names is booked");
         }
         List<Sighting> legs = sightings.among(IntStream.rangeClosed(1, ExecutionId.MOST_LEGS)

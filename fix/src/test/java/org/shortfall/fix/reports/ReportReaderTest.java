@@ -385,7 +385,6 @@ class ReportReaderTest {
         Notice bust = new Notice.Amended(
                 new Notice.Target(
                         new ExecutionId("venue", LocalDate.of(2026, 3, 3), "X", "A", Side.SELL),
-                        "",
                         List.of("W"),
                         true,
                         TIME_NS,

@@ -79,6 +79,12 @@ public final class KeptReports implements Section {
         return value == null ? null : codec.decode(id, value);
     }
 
+    /** The trade that this identity is, names or amends. */
+    public Kept.@Nullable Root rootOf(ReportId id) {
+        Kept kept = get(id);
+        return (kept instanceof Kept.Link link ? get(link.root()) : kept) instanceof Kept.Root root ? root : null;
+    }
+
     /** The kept trade dates, in days since 1970. The array is not to be changed. */
     public long[] days() {
         return days;

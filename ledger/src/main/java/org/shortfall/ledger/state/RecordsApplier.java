@@ -44,6 +44,7 @@ import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillTrace;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
@@ -183,6 +184,9 @@ public final class RecordsApplier {
         }
         Verdict verdict = applyOrRefuse(execution);
         follow(execution, verdict);
+        if (verdict.outcome() == Outcome.SAVED && !order.isEmpty()) {
+            reports.leaveTrace(execution, order);
+        }
         ExecutionId firstFill = order.isEmpty() ? id : OrderFill.firstFill(id, order, id.side());
         if (verdict.holds() && !firstFill.equals(id) && !reports.has(firstFill)) {
             ExecutionAlias alias = new ExecutionAlias(firstFill, id.execId());
@@ -321,6 +325,7 @@ public final class RecordsApplier {
                 case UnbookedReport report -> unbooked.report(report);
                 case UnbookedAmendment amendment -> unbooked.report(amendment);
                 case ReportDetails details -> reports.details(details);
+                case FillTrace trace -> reports.trace(trace);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> state.statements.dismiss(dismissal, unbooked::dismiss);
                 case Booking booking -> lateInputs.book(booking);

@@ -64,6 +64,7 @@ import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.marks.PriceChain;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.reports.FillTraces;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.snapshot.Part;
@@ -131,6 +132,7 @@ public final class Sections {
     public final SessionLeases leases = new SessionLeases(this);
     public final Sessions sessions = new Sessions(this);
     public final Strays strays = new Strays(this);
+    public final FillTraces traces = new FillTraces();
     public final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
     public final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
@@ -239,6 +241,7 @@ public final class Sections {
         sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.SESSIONS, sessions);
         sections.put(Part.STRAY_AMENDMENTS, strays);
+        sections.put(Part.FILL_TRACES, traces);
         sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
         sections.put(Part.RENAMED_QUOTES, renamedQuotes);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);

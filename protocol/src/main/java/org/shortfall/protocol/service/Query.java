@@ -146,6 +146,9 @@ public sealed interface Query<R> {
     /** How far a drop copy has come. */
     record SessionCopies(String session) implements Command<SessionCopyList> {}
 
+    /** What a source has lately reported. */
+    record FillTraces(String source) implements Command<FillTraceList> {}
+
     /** Which of these reports the shard has saved. */
     record Reported(List<ExecutionId> ids) implements Query<SightingList> {}
 

@@ -40,6 +40,7 @@ import org.shortfall.protocol.service.CataloguePart;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.FillTraceList;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.HolderList;
 import org.shortfall.protocol.service.Inventory;
@@ -176,6 +177,7 @@ public final class Queries {
             case Query.Reported reported -> ledger.sightings(reported.ids(), call.fromApplyThread(SightingList::new));
             case Query.SessionCopies(String session) ->
                 ledger.sessionCopies(session, call.fromApplyThread(SessionCopyList::new));
+            case Query.FillTraces(String source) -> ledger.fillTraces(source, call.fromApplyThread(FillTraceList::new));
             case Query.ReportedForAnyone any ->
                 ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.fromApplyThread(SightingList::new));
             case Query.Instruments _ -> ledger.market(call.fromApplyThread(market -> catalogue(market, ledger)));

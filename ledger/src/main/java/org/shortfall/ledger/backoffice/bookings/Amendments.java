@@ -258,7 +258,7 @@ final class Amendments {
         }
         ReportDetails details = stated.of(amendment);
         if (correction != null && details != null && kept.get(root.original().id()) instanceof Kept.Root now) {
-            bookings.charges.takeOfCorrection(now, correction.rank, details.charges());
+            bookings.charges.takeOfCorrection(now, correction.rank, details);
         }
         if (!isClosed(amendment.id())) {
             long result = correction == null ? 0 : bookings.fingerprint(correction.trade);
@@ -290,6 +290,9 @@ final class Amendments {
         kept.put(
                 booked.id(),
                 new Kept.Root(root.original(), corrected, correction == null ? Rank.ORIGINAL : correction.rank));
+        if (corrected == null) {
+            bookings.charges.busted(root.original());
+        }
     }
 
     /** Null for a bust. */

@@ -51,7 +51,7 @@ public final class Bookings {
     private final Repeats repeats;
     private final OptionSymbols symbols;
     private final PossiblePayments payments;
-    final Charges charges;
+    final TradeCharges charges;
     public final Effects effects;
 
     public Bookings(Sections state, Effects effects) {
@@ -71,7 +71,7 @@ public final class Bookings {
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
         payments = state.payments;
-        charges = new Charges(state, this::book, this::bookLate);
+        charges = new TradeCharges(state, this::book, this::bookLate);
         this.effects = effects;
     }
 

@@ -43,11 +43,12 @@ final class Charges {
     /** For cash that is dated at its trade and booked now, so that a statement from in between may or may not have it. */
     private final Consumer<CashMovement> bookLate;
 
-    Charges(Sections state, Consumer<CashMovement> book, Consumer<CashMovement> bookLate) {
+    /** @param prefix of the names under which they are kept */
+    Charges(Sections state, String prefix, Consumer<CashMovement> book, Consumer<CashMovement> bookLate) {
         this.state = state;
         this.book = book;
         this.bookLate = bookLate;
-        notes = new Notes<>(state.reports, Charge.OF, Standing.class);
+        notes = new Notes<>(state.reports, prefix, Standing.class);
     }
 
     /** Follows a trade's first sight, so that it is not taken for one that was booked with no charges. */
@@ -196,6 +197,10 @@ final class Charges {
             movements(trade, standing.charges, true).forEach(bookLate);
             notes.put(id, new Standing(standing.charges, standing.rank, false));
         }
+    }
+
+    List<Charge> of(Trade trade) {
+        return standing(trade).charges;
     }
 
     private Standing standing(Trade trade) {

@@ -107,6 +107,9 @@ public final class ExecutionRows implements FillJudge {
         keys.keep(key, rows.books[row], rows.instruments[row], quantity, postings.price(row), postings.timeNs(row));
         reports.dropSurplusDate();
         gaps.afterSaved(names.sources().name(rows.sources[row]), rows.accounts[row]);
+        if (hasOrder(row)) {
+            reports.leaveTrace(executionOf(row), postings.executions().orders().get(row));
+        }
         if (lacksFirstFill(row)) {
             Texts execIds = postings.executions().execIds();
             keys.keepAlias(key + FIRST_FILL_KEY, execIds.array(), execIds.start(row), execIds.length(row));
@@ -120,15 +123,19 @@ public final class ExecutionRows implements FillJudge {
         if (isPlain(row) && isRepeat(row)) {
             return Verdict.DUPLICATE;
         }
+        return records.take(
+                executionOf(row), rows.postings.executions().orders().get(row));
+    }
+
+    private Execution executionOf(int row) {
         Postings postings = rows.postings;
-        Execution execution = new Execution(
+        return new Execution(
                 idOf(row),
                 names.books().name(rows.books[row]),
                 names.instruments().spellings().name(rows.spellings[row]),
                 postings.quantity(row).abs(),
                 postings.price(row),
                 postings.timeNs(row));
-        return records.take(execution, postings.executions().orders().get(row));
     }
 
     private ExecutionId idOf(int row) {
@@ -157,7 +164,8 @@ public final class ExecutionRows implements FillJudge {
                                 execIds.length(row)))
                 || (state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs())
                 || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)
-                        && !otherNames.onOtherDates(idOf(row), timeNs).isEmpty());
+                        && (!otherNames.onOtherDates(idOf(row), timeNs).isEmpty()
+                                || !otherSources.onOtherDates(idOf(row), timeNs).isEmpty()));
     }
 
     /** Changes nothing. Returns null unless every row is an exact repeat. */

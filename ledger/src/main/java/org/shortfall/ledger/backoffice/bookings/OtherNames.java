@@ -38,7 +38,7 @@ record OtherNames(Sections state) {
         return false;
     }
 
-    private static boolean isOtherDate(long day, long tradeDay, long timeNs) {
+    static boolean isOtherDate(long day, long tradeDay, long timeNs) {
         long ownDay = Math.floorDiv(timeNs, DAY_NS);
         long earliest = Math.floorDiv(timeNs - DAY_NS / 2, DAY_NS);
         return day != tradeDay && day >= earliest && day <= ownDay + ExecutionId.MOST_DAYS_AHEAD;
@@ -99,9 +99,7 @@ record OtherNames(Sections state) {
         }
         String order = name.substring(prefix.length());
         return has(OrderFill.fromSummaries(id, order))
-                && (has(OrderFill.fromReports(id, order))
-                        || has(OrderFill.firstFill(id, order, Side.BUY))
-                        || has(OrderFill.firstFill(id, order, Side.SELL)));
+                && OrderFill.signsOfReports(id, order).stream().anyMatch(this::has);
     }
 
     private boolean has(ExecutionId id) {

@@ -1,6 +1,10 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.jspecify.annotations.Nullable;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.reports.Kept;
@@ -25,39 +29,56 @@ record OtherSources(Sections state) {
         if (!areCompared() || OrderFill.isMadeUp(id.execId())) {
             return;
         }
-        int account = state.names.accounts().id(id.account());
-        for (int each : state.reports.sourcesOf(id.tradeDate().toEpochDay(), account)) {
-            String source = state.names.sources().name(each);
-            Kept.Root other = source.equals(id.source())
-                    ? null
-                    : rootOf(new ExecutionId(source, id.tradeDate(), id.execId(), id.account(), id.side()));
-            Kept.Root own = other == null ? null : rootOf(id);
-            if (other != null && own != null && areOne(own, other)) {
+        Kept.Root own = state.reports.rootOf(id);
+        if (own == null) {
+            return;
+        }
+        List<Kept.Root> others = Stream.concat(
+                        namesakes(id, id.tradeDate().toEpochDay())
+                                .flatMap(name -> Stream.ofNullable(state.reports.rootOf(name))),
+                        onOtherDates(id, own.original().timeNs()).stream())
+                .toList();
+        for (Kept.Root other : others) {
+            if (areOne(own, other)) {
                 state.doubts.raise(
-                        account,
+                        state.names.accounts().id(id.account()),
                         StoredReason.of(Reason.Cause.BOOKED_TWICE)
                                 .withInput(own.original().id())
                                 .withInstrument(own.original().instrument())
-                                .withDetail(Wording.UNDER_OTHER_SOURCE, source));
+                                .withDetail(
+                                        Wording.UNDER_OTHER_SOURCE,
+                                        other.original().id().source()));
             }
         }
     }
 
-    private Kept.@Nullable Root rootOf(ExecutionId id) {
-        Kept kept = state.reports.get(id);
-        return (kept instanceof Kept.Link link ? state.reports.get(link.root()) : kept) instanceof Kept.Root root
-                ? root
-                : null;
+    /** Other sources' trades of this ExecID and time under other dates. ExecIDs come round again, so here the time counts. */
+    List<Kept.Root> onOtherDates(ExecutionId id, long timeNs) {
+        return LongStream.of(state.reports.days())
+                .filter(day -> areCompared()
+                        && OtherNames.isOtherDate(day, id.tradeDate().toEpochDay(), timeNs))
+                .boxed()
+                .flatMap(day -> namesakes(id, day))
+                .flatMap(name -> Stream.ofNullable(state.reports.rootOf(name)))
+                .filter(other -> OtherNames.isSameTime(other.original().timeNs(), timeNs))
+                .toList();
     }
 
-    /** A file may give a trade as a correction has left it. One that is busted there has been moved to its new source. */
+    private Stream<ExecutionId> namesakes(ExecutionId id, long day) {
+        return IntStream.of(state.reports.sourcesOf(day, state.names.accounts().id(id.account())))
+                .mapToObj(state.names.sources()::name)
+                .filter(source -> !source.equals(id.source()))
+                .map(source ->
+                        new ExecutionId(source, LocalDate.ofEpochDay(day), id.execId(), id.account(), id.side()));
+    }
+
+    /** A file may give a trade as a correction has left it, and with no time or a rough one. One that is busted there has been moved to its new source. */
     private static boolean areOne(Kept.Root own, Kept.Root other) {
         Trade trade = own.original();
         Trade booked = other.booked();
         return booked != null
                 && own.booked() != null
                 && trade.exactQuantity().signum() != 0
-                && OtherNames.isSameTime(trade.timeNs(), booked.timeNs())
                 && (haveSameFigures(trade, other.original()) || haveSameFigures(trade, booked));
     }
 

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.Gaps;
@@ -21,6 +22,7 @@ import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.reports.FillTraces;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
@@ -34,6 +36,7 @@ import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
+import org.shortfall.model.FillTrace;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.OrderFill;
@@ -49,6 +52,10 @@ import org.shortfall.protocol.QuantityCode;
 
 /** Takes in fills with text identities, busts and corrections: tells repeats, and saves each first sight. */
 public final class Reports {
+    private static final int MOST_AWAITING_TWIN = 8;
+
+    record Awaiting(List<ReportDetails> details) {}
+
     private final NameTables names;
     private final TagCounter progress;
     private final InstrumentTable instruments;
@@ -65,6 +72,8 @@ public final class Reports {
     private final Unbooked unbooked;
     private final Strays strays;
     private final OtherSources otherSources;
+    private final FillTraces traces;
+    private final Notes<Awaiting> awaiting;
 
     public Reports(Sections state, Bookings bookings) {
         names = state.names;
@@ -80,6 +89,8 @@ public final class Reports {
         versions.onActivation(RuleChange.FEES_WITH_THEIR_FILL, () -> kept.startCharging(state.postings.presentNs()));
         unbooked = new Unbooked(state);
         strays = state.strays;
+        traces = state.traces;
+        awaiting = new Notes<>(kept, "unpaired ", Awaiting.class);
         otherSources = new OtherSources(state);
         repeats = new Repeats(state);
         doubts = state.doubts;
@@ -148,6 +159,7 @@ public final class Reports {
 
     /** Follows the saving of a trade's first name, and of each other. */
     private void afterNamed(ExecutionId id) {
+        awaitingTwin(id).forEach(this::details);
         amendments.applyThoseWaitingFor(id);
         strays.afterSaved(id);
         otherSources.doubtIfBookedTwice(id);
@@ -191,16 +203,69 @@ public final class Reports {
         kept.requireRoom(id);
         Kept.Link link = linkTo(id);
         if (link != null && kept.get(link.root()) instanceof Kept.Root root) {
-            unbooked.judged(id.derived(Charge.OF), id.account(), Outcome.SAVED);
-            return bookings.charges.take(root, link.rank(), details.charges());
+            if (!details.charges().isEmpty()) {
+                unbooked.judged(id.derived(Charge.OF), id.account(), Outcome.SAVED);
+            }
+            return bookings.charges.take(root, link.rank(), details);
+        }
+        String order = details.order();
+        if (details.isOfTrade() && order != null && isBookedFromOtherForm(id, order, details.isOfSummary())) {
+            awaitTwin(details);
+            return Verdict.SAVED;
         }
         if (details.isOfTrade()) {
-            details.charges().forEach(charge -> bookings.charges.doubt(id, charge, Wording.CHARGED_ON_NO_TRADE));
+            doubtCharges(details);
             return Verdict.refused(id + " is not booked");
         }
         stated.keep(details);
         dropSurplusDate();
         return Verdict.SAVED;
+    }
+
+    private boolean isBookedFromOtherForm(ExecutionId leg, String order, boolean isInSummary) {
+        return isInSummary
+                ? leg.execId().startsWith(OrderFill.SUMMARY)
+                        || OrderFill.signsOfReports(leg, order).stream().anyMatch(this::has)
+                : has(OrderFill.fromSummaries(leg, order));
+    }
+
+    /** A leg in the form that is not booked has a trade once it is paired. Until then it is a doubt itself. */
+    private void awaitTwin(ReportDetails details) {
+        List<ReportDetails> before = awaitingTwin(details.id());
+        if (!before.contains(details) && before.size() < MOST_AWAITING_TWIN) {
+            awaiting.put(
+                    details.id(),
+                    new Awaiting(
+                            Stream.concat(before.stream(), Stream.of(details)).toList()));
+            dropSurplusDate();
+        } else if (!before.contains(details)) {
+            doubtCharges(details);
+        }
+    }
+
+    private List<ReportDetails> awaitingTwin(ExecutionId id) {
+        Awaiting found = versions.has(RuleChange.FEES_WITH_THEIR_FILL) ? awaiting.of(id) : null;
+        return found == null ? List.of() : found.details;
+    }
+
+    private void doubtCharges(ReportDetails details) {
+        details.charges().forEach(charge -> bookings.charges.doubt(details.id(), charge, Wording.CHARGED_ON_NO_TRADE));
+    }
+
+    /** A spread's legs are noted as its order's, for their corrections and busts to find. */
+    public Verdict trace(FillTrace trace) {
+        for (Execution leg : trace.form() == FillTrace.Form.PLAIN ? List.<Execution>of() : trace.fills()) {
+            boolean isSummary = trace.form() == FillTrace.Form.SUMMARY;
+            details(new ReportDetails(leg.id(), true, List.of(), false, null, trace.order(), isSummary));
+        }
+        return traces.add(trace) ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+
+    /** Follows the saving of a fill that came with its order. */
+    public void leaveTrace(Execution fill, String order) {
+        if (versions.has(RuleChange.FILLS_LEAVE_TRACES)) {
+            traces.add(FillTrace.of(fill, order, FillTrace.Form.PLAIN, true));
+        }
     }
 
     public boolean has(ExecutionId id) {

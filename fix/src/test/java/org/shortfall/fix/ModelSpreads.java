@@ -1,0 +1,236 @@
+package org.shortfall.fix;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import org.shortfall.fix.ModelTrades.Report;
+
+/**
+ * Spreads of ELM against OAK, with their corrections and busts, among outright trades. Each seed's venue has its own habits. The
+ * figures share no code with the product.
+ */
+final class ModelSpreads implements VenueTrades {
+    private static final List<String> INSTRUMENTS = List.of("ELM", "OAK");
+
+    private record Order(String name, String account, boolean sellsSecond) {}
+
+    private final class Fill {
+        final String name = "F" + fills.size();
+        final Order order;
+        final String made = ModelTrades.TIME.format(time.now());
+        final long size = pick(List.of(100L, 100L, 300L));
+        final long[] prices;
+        final boolean[] isBusted;
+
+        Fill(Order order, int legs) {
+            this.order = order;
+            // Forms with different OrderIDs are told by their figures alone, so no two such fills are alike.
+            long price = legs == 1 ? 60 : sharesOrder ? 50 : 100 + 2L * fills.size();
+            prices = legs == 1 ? new long[] {price} : new long[] {price, price + 1};
+            isBusted = new boolean[legs];
+            fills.add(this);
+        }
+
+        boolean sells(int leg) {
+            return leg == 1 && order.sellsSecond;
+        }
+
+        long commission() {
+            return chargesLegs || (chargesSummary && prices.length > 1) ? size / 50 : 0;
+        }
+    }
+
+    private final Timeline time;
+    private final List<String> accounts;
+    private final boolean marksLegs;
+    private final boolean pricesSummary;
+    private final boolean sharesOrder;
+    private final boolean chargesSummary;
+    private final boolean chargesLegs;
+    private final boolean statesZero;
+
+    /** How many legs come before their summary, or 3 if that varies. */
+    private final int summaryPlace;
+
+    private final List<Order> orders = new ArrayList<>();
+    private final List<Fill> fills = new ArrayList<>();
+    private final Queue<Report> owed = new ArrayDeque<>();
+    private final Set<String> doubted = new HashSet<>();
+    private int amendments;
+
+    ModelSpreads(Timeline time, List<String> accounts) {
+        this.time = time;
+        this.accounts = accounts;
+        marksLegs = time.chance(0.5);
+        pricesSummary = time.chance(0.7);
+        sharesOrder = !pricesSummary || time.chance(0.75);
+        chargesSummary = time.chance(0.6);
+        chargesLegs = time.chance(0.4);
+        statesZero = time.chance(0.5);
+        summaryPlace = time.random.nextInt(4);
+    }
+
+    @Override
+    public Report next() {
+        if (owed.isEmpty()) {
+            List<Fill> whole = fills.stream()
+                    .filter(fill -> fill.prices.length > 1 && !fill.isBusted[0] && !fill.isBusted[1])
+                    .toList();
+            if (time.chance(0.15)) {
+                Fill outright = new Fill(new Order("P" + fills.size(), pick(accounts), false), 1);
+                owe(leg(outright, 0, "17=" + outright.name + "|150=F", outright.order.name));
+            } else if (whole.isEmpty() || !sharesOrder || time.chance(0.6)) {
+                trade();
+            } else if (time.chance(0.5)) {
+                correct(pick(whole));
+            } else {
+                bust(pick(whole));
+            }
+        }
+        return owed.remove();
+    }
+
+    private void trade() {
+        if (orders.isEmpty() || time.chance(0.3)) {
+            orders.add(new Order("O" + orders.size(), pick(accounts), time.chance(0.7)));
+        }
+        Fill fill = new Fill(pick(orders), 2);
+        List<String> reports = new ArrayList<>();
+        for (int leg = 0; leg < 2; leg++) {
+            String order = sharesOrder ? fill.order.name : fill.name + "child" + (marksLegs ? 0 : leg);
+            reports.add(leg(fill, leg, "17=" + fill.name + "." + leg + "|150=F", order));
+        }
+        reports.add(
+                summaryPlace == 3 ? time.random.nextInt(3) : summaryPlace, summary(fill, "17=" + fill.name + "|150=F"));
+        reports.forEach(this::owe);
+        if (!sharesOrder) {
+            doubted.add(fill.order.account);
+        }
+    }
+
+    /** In either form, or in both. */
+    private void correct(Fill fill) {
+        int leg = time.random.nextInt(2);
+        fill.prices[leg] += 2;
+        int forms = pricesSummary ? time.random.nextInt(3) : 0;
+        if (forms != 1) {
+            owe(leg(fill, leg, amending("G", fill.name + "." + leg), anyOrder(fill)));
+        }
+        if (forms != 0) {
+            owe(summary(fill, amending("G", fill.name)));
+        }
+    }
+
+    private void bust(Fill fill) {
+        int spared = time.chance(0.25) ? time.random.nextInt(2) : -1;
+        boolean isBySummary = spared < 0 && pricesSummary && time.chance(0.5);
+        if (isBySummary) {
+            owe(summary(fill, amending("H", fill.name)));
+        }
+        for (int leg = 0; leg < 2; leg++) {
+            fill.isBusted[leg] = leg != spared;
+            if (leg != spared && !isBySummary) {
+                owe(leg(fill, leg, amending("H", fill.name + "." + leg), anyOrder(fill)));
+            }
+        }
+        if (spared >= 0 && chargesSummary) {
+            doubted.add(fill.order.account);
+        }
+    }
+
+    private String anyOrder(Fill fill) {
+        return pick(List.of(fill.order.name, "NONE", "another"));
+    }
+
+    /** Each is a millisecond after the last, so that the latest correction stands. */
+    private String amending(String type, String named) {
+        amendments++;
+        return "17=A%d|150=%s|19=%s|60=%s"
+                .formatted(
+                        amendments,
+                        type,
+                        named,
+                        ModelTrades.TIME.format(time.now().plusMillis(amendments)));
+    }
+
+    private String leg(Fill fill, int leg, String event, String order) {
+        return "%s|37=%s|55=%s|54=%d|32=%d|31=%d|%s%s"
+                .formatted(
+                        heading(fill, event),
+                        order,
+                        INSTRUMENTS.get(leg),
+                        fill.sells(leg) ? 2 : 1,
+                        fill.size,
+                        fill.prices[leg],
+                        marksLegs && fill.prices.length > 1 ? "442=2|" : "",
+                        commission(chargesLegs ? fill.commission() : 0));
+    }
+
+    private String summary(Fill fill, String event) {
+        StringBuilder text = new StringBuilder("%s|37=%s|55=PAIR|442=3|54=1|32=%d|31=1|%s555=2|"
+                .formatted(
+                        heading(fill, event),
+                        fill.order.name,
+                        fill.size,
+                        commission(chargesSummary ? 2 * fill.commission() : 0)));
+        for (int leg = 0; leg < 2; leg++) {
+            text.append("600=%s|624=%d|623=1|".formatted(INSTRUMENTS.get(leg), fill.sells(leg) ? 2 : 1))
+                    .append(pricesSummary ? "637=" + fill.prices[leg] + "|" : "");
+        }
+        return text.toString();
+    }
+
+    private static String heading(Fill fill, String event) {
+        return event + (event.contains("|60=") ? "" : "|60=" + fill.made) + "|75=20270105|1=" + fill.order.account;
+    }
+
+    private String commission(long amount) {
+        return amount != 0 || statesZero ? "12=" + amount + "|" : "";
+    }
+
+    private void owe(String body) {
+        owed.add(new Report("8", body));
+    }
+
+    @Override
+    public List<Report> rest() {
+        List<Report> rest = List.copyOf(owed);
+        owed.clear();
+        return rest;
+    }
+
+    @Override
+    public boolean reportsStandAlone() {
+        return false;
+    }
+
+    @Override
+    public boolean mayFlag(String account) {
+        return doubted.contains(account);
+    }
+
+    @Override
+    public Map<String, Long> figures(String account) {
+        Map<String, Long> figures = new TreeMap<>();
+        for (Fill fill : fills) {
+            for (int leg = 0; leg < fill.prices.length; leg++) {
+                if (fill.order.account.equals(account) && !fill.isBusted[leg]) {
+                    long bought = fill.sells(leg) ? -fill.size : fill.size;
+                    figures.merge(INSTRUMENTS.get(leg), bought, Long::sum);
+                    figures.merge(LedgerShard.CASH, -bought * fill.prices[leg] - fill.commission(), Long::sum);
+                }
+            }
+        }
+        figures.values().removeIf(figure -> figure == 0);
+        return figures;
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(time.random.nextInt(choices.size()));
+    }
+}

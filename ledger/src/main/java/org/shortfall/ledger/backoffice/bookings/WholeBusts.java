@@ -1,0 +1,87 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Limits;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.Side;
+import org.shortfall.model.Trade;
+
+/** Tells the fills of a spread of which every leg is busted. */
+final class WholeBusts {
+    private final KeptReports kept;
+
+    /** By leg, the ExecID of the summary that gives its price. */
+    private final Notes<String> summaries;
+
+    WholeBusts(KeptReports kept) {
+        this.kept = kept;
+        summaries = new Notes<>(kept, "summary of leg ", String.class);
+    }
+
+    void noteSummary(Kept.Root leg, ReportDetails details) {
+        String name = details.id().execId();
+        int end = name.lastIndexOf('/');
+        ExecutionId id = (ExecutionId) leg.original().id();
+        if (details.isOfTrade()
+                && details.isOfSummary()
+                && end > 0
+                && !name.startsWith(OrderFill.SUMMARY)
+                && summaries.of(id) == null) {
+            summaries.put(id, name.substring(0, end));
+        }
+    }
+
+    /** @param sizes of a fill of the order, by instrument */
+    void removeFrom(List<ExecutionId> busted, Map<String, Long> sizes) {
+        for (ExecutionId leg : List.copyOf(busted)) {
+            String summary = summaries.of(leg);
+            if (summary != null && legsOf(leg, summary).allMatch(each -> each.booked() == null)) {
+                busted.remove(leg);
+            } else if (summary == null && busted.contains(leg)) {
+                root(leg).ifPresent(root -> removeFill(root.original(), busted, sizes));
+            }
+        }
+    }
+
+    private Stream<Kept.Root> legsOf(ExecutionId leg, String summary) {
+        return Stream.iterate(1, number -> number <= ExecutionId.MOST_LEGS, number -> number + 1)
+                .map(number -> ExecutionId.ofLeg(summary, number))
+                .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
+                .flatMap(name -> Stream.of(Side.values())
+                        .map(side -> new ExecutionId(leg.source(), leg.tradeDate(), name, leg.account(), side)))
+                .flatMap(name -> root(name).stream());
+    }
+
+    /** With no summary to name them, a fill's legs are those of one time whose sizes are in the order's ratio. */
+    private void removeFill(Trade leg, List<ExecutionId> busted, Map<String, Long> sizes) {
+        List<Trade> fill = sizes.keySet().stream()
+                .flatMap(instrument -> busted.stream()
+                        .flatMap(id -> root(id).stream())
+                        .map(Kept.Root::original)
+                        .filter(other -> other.instrument().equals(instrument)
+                                && OtherNames.isSameTime(other.timeNs(), leg.timeNs())
+                                && scaled(other, leg, sizes).equals(scaled(leg, other, sizes)))
+                        .limit(1))
+                .toList();
+        if (fill.size() == sizes.size()) {
+            fill.forEach(each -> busted.remove((ExecutionId) each.id()));
+        }
+    }
+
+    private static BigInteger scaled(Trade leg, Trade by, Map<String, Long> sizes) {
+        return BigInteger.valueOf(leg.exactQuantity().abs().millionths())
+                .multiply(BigInteger.valueOf(sizes.getOrDefault(by.instrument(), 0L)));
+    }
+
+    private Optional<Kept.Root> root(ExecutionId id) {
+        return Optional.ofNullable(kept.rootOf(id));
+    }
+}
