@@ -3,7 +3,7 @@
 A recovery goes on without committed entries. Raft's two axioms then fail between a disk of the lost history and the new one: the same index and term can
 hold different entries, and a committed prefix need not be the leader's. A lost disk can also have the later term, and win the election after a power cut.
 
-**Decision.** To attest a damaged disk raises the term to `seconds since 1970 << 26` (or to the next era, if the clock is behind). The high bits are the *era*.
+**Decision.** To attest a damaged disk raises the term to the seconds since 1970 (or a later second, if the clock is behind), then 11 random bits, then 20 bits of zeros. The time and the random bits are the *era*.
 
 - No term is used twice, and a lost log loses every election to one that has an entry since the recovery.
 - A follower whose log ends in another era than the leader's takes nothing until the leader confirms its last committed entry. If it can't, also because

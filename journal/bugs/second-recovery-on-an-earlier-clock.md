@@ -14,6 +14,5 @@
   - Ignoring a later era's term from an unverified peer. A cold start just after a recovery needs it.
   - Refusing to attest on an early clock. Nothing that is left knows the first recovery's time.
 - **Cost:** such a disk's return is journaled as one more recovery, which ends tokens and marks answers. That also moves tags past the lost ones. One more kind of message.
-  Two recoveries that know nothing of each other still share an era if their clocks show the very same second, which a test is expected to show.
-  Random bits enough to part them would leave an era too few terms.
+  [Two recoveries in one second](two-recoveries-in-one-second.md) were parted later.
 - **The model** leaves recoveries out. The new rules only withhold votes and skip terms, which it allows at any time.

@@ -6,6 +6,4 @@
 - **Fix:** It is refused if the search has also met a step back, which only a wrong clock makes.
 - **Test:** `AuditTest.aTimeThatWrongClocksPassedOverIsRefused`.
 - **Cost:** A time at which the shard really was idle is refused too, if it is in the same stretch between snapshots.
-- **Left:** The journal passes a time once steadily and once in a jump. After slow clocks the steady one is right, and after fast clocks and an idle spell the jump is, with the same dates.
-  Refusing both would undo `aTimeFindsItsPositionOnEitherSideOfAWrongClock`. `anIdleTimeThatFastClocksHadShownFindsItsOwnPosition` is expected to fail.
-  A step back in a stretch that is not searched also goes unseen. Snapshots could count such steps, which was not tried.
+- **Left then:** [a time that the journal passes twice](time-passed-twice.md).

@@ -14,6 +14,4 @@
   - A random id for each start. A folder that ran on another machine and came back would count as old.
   - Noting the end on a timer. The fills of the last interval would go unnoticed.
 - **Cost:** one unsynced write of 28 bytes after each sync.
-- **What stays open, and why no fix is possible.** Take two histories with C dark. In one, A and B are stopped, copied to new machines and started. In the other, they are copied, run on and save
-  a fill, and the copies are started on new machines. Every machine that runs has the same bytes in both, and the first is an ordinary move. The same holds if the whole machine is put back from an image.
-  `OldCopyTest.anotherToolsOldCopyIsKnownOnANewMachine` is expected to fail.
+- **Left then:** [a copy on a new machine](old-copy-on-a-new-machine.md).

@@ -30,10 +30,17 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
         }
     }
 
+    /** What a snapshot says of the journal up to it. Before version 5 it counts no steps back. */
+    private record Mark(long position, long timeNs, long stepsBack) {}
+
     /** The journal between two snapshots, or before the first or after the last. */
-    private record Stretch(long from, long fromNs, long to, long toNs) {
-        boolean mayCross(long timeNs) {
-            return toNs < fromNs || (fromNs <= timeNs && timeNs < toNs);
+    private record Stretch(Mark from, Mark to) {
+        boolean mustCross(long timeNs) {
+            return from.timeNs <= timeNs && timeNs < to.timeNs;
+        }
+
+        boolean mayStepBack() {
+            return to.stepsBack > from.stepsBack;
         }
     }
 
@@ -43,32 +50,39 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
         Set<Tag> stepsBack = new HashSet<>();
         RuntimeException brokenOff = null;
         for (int i = 0; i < stretches.size(); i++) {
-            if (stretches.get(i).mayCross(timeNs)) {
-                RuntimeException failure = findCrossings(timeNs, stretches.get(i), crossings, stepsBack);
+            Stretch stretch = stretches.get(i);
+            if (stretch.mustCross(timeNs) || stretch.to.timeNs < stretch.from.timeNs) {
+                RuntimeException failure = findCrossings(timeNs, stretch, crossings, stepsBack);
                 brokenOff = failure == null ? brokenOff : failure;
                 if (i > 0 && failure == null && crossings.stream().allMatch(Crossing::isJump)) {
                     // The jump may have ended a slow clock's run, which began before this stretch's snapshot.
                     var _ = findCrossings(timeNs, stretches.get(i - 1), crossings, stepsBack);
                 }
+            } else if (stretch.mayStepBack()) {
+                boolean followsIt = i > 0 && stretches.get(i - 1).mustCross(timeNs);
+                try {
+                    var _ = findCrossings(timeNs, stretch, crossings, followsIt ? stepsBack : new HashSet<>());
+                } catch (StorageException _) {
+                    // What can't be read is like what is no longer kept: it bars no question about the rest.
+                }
             }
         }
-        List<Crossing> steady =
-                crossings.stream().filter(each -> !each.isJump()).toList();
-        if (steady.size() == 1) {
-            return steady.getFirst().last;
-        } else if (brokenOff != null) {
-            throw brokenOff;
-        } else if (crossings.isEmpty()) {
-            throw new StorageException("%s is no longer kept: the history of %s starts at %s"
-                    .formatted(Times.format(timeNs), history.identity().node(), Times.format(earliestNs())));
-        } else if (crossings.size() > 1) {
+        if (crossings.size() > 1) {
             throw new InvalidInputException(
                     "a clock was stepped, so %s may mean any of the positions %s: ask by position"
                             .formatted(
                                     Times.format(timeNs),
                                     crossings.stream()
                                             .map(each -> each.last.position())
+                                            .sorted()
                                             .toList()));
+        } else if (!crossings.stream().allMatch(Crossing::isJump)) {
+            return crossings.iterator().next().last;
+        } else if (brokenOff != null) {
+            throw brokenOff;
+        } else if (crossings.isEmpty()) {
+            throw new StorageException("%s is no longer kept: the history of %s starts at %s"
+                    .formatted(Times.format(timeNs), history.identity().node(), Times.format(earliestNs())));
         } else if (!stepsBack.isEmpty()) {
             // The jump is no sign that the shard was idle then.
             throw new InvalidInputException(
@@ -80,15 +94,14 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
 
     private List<Stretch> stretches() {
         List<Stretch> stretches = new ArrayList<>();
-        long from = 0;
-        long fromNs = Long.MIN_VALUE;
+        Mark from = new Mark(0, Long.MIN_VALUE, 0);
         for (SnapshotId snapshot : history.snapshots()) {
-            long toNs = timeOf(snapshot);
-            stretches.add(new Stretch(from, fromNs, snapshot.position(), toNs));
-            from = snapshot.position();
-            fromNs = toNs;
+            Mark to = markOf(snapshot);
+            stretches.add(new Stretch(from, to));
+            from = to;
         }
-        stretches.add(new Stretch(from, fromNs, Long.MAX_VALUE, Long.MAX_VALUE));
+        // Nothing has counted the last one's steps.
+        stretches.add(new Stretch(from, new Mark(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE)));
         return history.hasFirstEntry() ? stretches : stretches.subList(1, stretches.size());
     }
 
@@ -97,7 +110,7 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
             long timeNs, Stretch stretch, Set<Crossing> crossings, Set<Tag> stepsBack) {
         Reconstruction reconstruction = empty();
         ShardState state = reconstruction.state();
-        try (Replay replay = history.from(stretch.from)) {
+        try (Replay replay = history.from(stretch.from.position)) {
             recording.restore(replay, state);
             Tag[] last = {state.tag()};
             LongConsumer note = _ -> {
@@ -110,9 +123,9 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
                 last[0] = next;
             };
             reconstruction.observe(note);
-            recording.playOn(replay, state, stretch.to);
+            recording.playOn(replay, state, stretch.to.position);
             note.accept(state.tag().position());
-            if (last[0].timeNs() > timeNs || last[0].position() >= stretch.to) {
+            if (last[0].timeNs() > timeNs || last[0].position() >= stretch.to.position) {
                 return null;
             }
             String ended = "the journal of %s breaks off at %s"
@@ -126,7 +139,7 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     /** The time of the first position that the files still have, or zero if there is none yet. */
     long earliestNs() {
         if (!history.hasFirstEntry()) {
-            return history.snapshots().stream().findFirst().map(this::timeOf).orElse(0L);
+            return history.snapshots().stream().findFirst().map(first -> markOf(first).timeNs).orElse(0L);
         }
         ShardState state = empty().state();
         try (Replay replay = history.from(0)) {
@@ -136,11 +149,11 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
         }
     }
 
-    /** It is in the first chunk, or under version 1 just after the instruments. */
-    private long timeOf(SnapshotId snapshot) {
+    /** The time is in the first chunk, or under version 1 just after the instruments. */
+    private Mark markOf(SnapshotId snapshot) {
         ShardState state = empty().state();
         Recording.restoreWhile(history.read(snapshot), state, _ -> state.tag().timeNs() == 0);
-        return state.tag().timeNs();
+        return new Mark(snapshot.position(), state.tag().timeNs(), state.sections.progress.stepsBack());
     }
 
     private Reconstruction empty() {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Executions;
 import org.shortfall.ledger.PlainShard;
@@ -161,14 +160,32 @@ class AuditTest {
     /** The wrong stretch lies between two snapshots, or holds one. */
     @ParameterizedTest
     @CsvSource({"28800,25,27", "28800,38,43", "-28800,25,27", "-28800,38,43", "200,5,6", "-200,78,78", "-200,79,81"})
-    void aTimeFindsItsPositionOnEitherSideOfAWrongClock(long errorS, int firstWrong, int lastWrong) {
+    void aTimeOnEitherSideOfAWrongClockFindsItsPositionOrNamesItAsOneOfTwo(long errorS, int firstWrong, int lastWrong) {
         Audit audit = journalDated(i -> 100_000 + i + (i >= firstWrong && i <= lastWrong ? errorS : 0));
         for (int i = 1; i < 90; i++) {
-            if (i < firstWrong - 1 || i > lastWrong) {
-                assertThat(audit.positionAt(SECONDS.toNanos(100_000 + i)).position())
-                        .isEqualTo(i);
+            long timeNs = SECONDS.toNanos(100_000 + i);
+            if (errorS > 0 ? i < firstWrong - 1 : i > lastWrong) {
+                assertThat(audit.positionAt(timeNs).position()).isEqualTo(i);
+            } else if (i < firstWrong - 1 || i > lastWrong) {
+                assertThatThrownBy(() -> audit.positionAt(timeNs))
+                        .hasMessageContaining(
+                                "positions " + (errorS > 0 ? List.of(firstWrong - 1, i) : List.of(i, lastWrong)));
             }
         }
+    }
+
+    /** No snapshot is earlier than the one before it, so their times don't show the step. */
+    @Test
+    void aStepBackIsFoundBetweenAnyTwoSnapshots() {
+        Audit audit = journalDated(i -> 10L * i - (i > 38 ? 100 : 0));
+        assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(350))).hasMessageContaining("positions [35, 45]");
+        assertThat(audit.positionAt(SECONDS.toNanos(250)).position()).isEqualTo(25);
+    }
+
+    @Test
+    void anIdleTimeLongAfterAStepBackFindsItsPosition() {
+        Audit audit = journalDated(i -> 10L * i - (i > 18 ? 100 : 0) + (i > 70 ? 3_600 : 0));
+        assertThat(audit.positionAt(SECONDS.toNanos(2_000)).position()).isEqualTo(70);
     }
 
     @Test
@@ -189,12 +206,9 @@ class AuditTest {
 
     /** The same dates come of slow clocks from position 28 on that are put right at 30, and then 26 is right. */
     @Test
-    @ExpectedToFail(
-            value = "a time in which the shard was idle is taken for that which fast clocks showed earlier",
-            withExceptions = AssertionError.class)
-    void anIdleTimeThatFastClocksHadShownFindsItsOwnPosition() {
+    void anIdleTimeThatFastClocksHadShownIsRefused() {
         Audit audit = journalDated(i -> 100_000 + i + (i >= 25 && i <= 27 ? 600 : i >= 30 ? 3_600 : 0));
-        assertThat(audit.positionAt(SECONDS.toNanos(100_626)).position()).isEqualTo(29);
+        assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(100_626))).hasMessageContaining("positions [26, 29]");
     }
 
     private Audit journalDated(IntToLongFunction secondsAtPosition) {

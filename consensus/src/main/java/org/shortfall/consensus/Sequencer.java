@@ -297,12 +297,12 @@ public final class Sequencer {
 
     /** Names the latest recovery that the committed entries have been through, by its time in seconds. It is 0 if there was none. */
     public long era() {
-        return Eras.of(voter.log().termAt(commitIndex()));
+        return Eras.secondsOf(voter.log().termAt(commitIndex()));
     }
 
     /** The era of the entries that this voter would append. */
     public long eraOfTerm() {
-        return Eras.of(term());
+        return Eras.secondsOf(term());
     }
 
     /** Whether {@link #attest} would change anything. */

@@ -54,6 +54,7 @@ public enum RuleChange {
     // Openings.
     BATCHES_HAVE_THEIR_TIME(
             V5, "A firm-wide input reaches other shards with its own time, not that of an earlier fast clock."),
+    STEPS_BACK_ARE_COUNTED(V5, "A snapshot says how often the journal's time has gone back."),
     UNSURE_NODES_DATE_NOTHING(V5, "A batch from a node that is unsure of the time has that of its entry."),
     LOADS_FROM_SLOW_CLOCKS(V5, "A load that is dated before the account's last flags it too, once its positions come."),
     LOADS_END_APART(V5, "A load ends the flag of an earlier one only if it repeats that one's first position."),

@@ -150,7 +150,7 @@ public final class DataFolder implements AutoCloseable {
         if (highWater != null) {
             Journal.Start end = found.journal().start();
             boolean isKnownToBeEmpty = origin == Origin.REBUILT && end.state() == null;
-            if (highWater.isPast(end) && !isKnownToBeEmpty) {
+            if (highWater.mayBePast(end) && !isKnownToBeEmpty) {
                 BackupMarker.add(disk);
             }
             highWater.begin();

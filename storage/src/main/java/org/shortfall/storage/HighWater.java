@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notes how far a data folder has come, in a file outside it, so that an older copy of the folder is known for one whatever made it.
- * The note follows each sync and is not synced itself: it may fall short, and is never ahead. Without it nothing is known, as before.
+ * The note follows each sync and is not synced itself: it may fall short, and is never ahead. A folder that has lost its note may be of any age.
  */
 final class HighWater implements AutoCloseable {
     /** An empty file in the data folder, whose name counts its starts. A rename works on a full disk. */
@@ -33,15 +33,18 @@ final class HighWater implements AutoCloseable {
     }
 
     private final Disk data;
+    private final Disk outside;
     private final byte[] owner;
     private final Consumer<String> events;
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
     private @Nullable DiskFile file;
     private @Nullable Mark found;
+    private boolean isBlank;
     private long starts;
 
     HighWater(Disk data, Disk outside, FolderIdentity identity, Consumer<String> events) {
         this.data = data;
+        this.outside = outside;
         this.owner = identity.toString().getBytes(UTF_8);
         this.events = events;
         this.starts = startsOf(data);
@@ -50,6 +53,7 @@ final class HighWater implements AutoCloseable {
             DiskFile opened = outside.exists(name) ? outside.open(name) : outside.create(name);
             file = opened;
             opened.read(0, note);
+            isBlank = note.position() == 0;
             if (!note.hasRemaining() && note.getInt(FIGURES_BYTES) == checksum()) {
                 found = new Mark(note.getLong(0), note.getLong(Long.BYTES), note.getLong(2 * Long.BYTES));
             }
@@ -67,13 +71,18 @@ final class HighWater implements AutoCloseable {
                 .orElse(0);
     }
 
-    /** Whether the node has been further than a journal that ends here. */
-    boolean isPast(Journal.Start end) {
-        return found != null && found.compareTo(new Mark(starts, end.segment().number(), end.place())) > 0;
+    /** Whether the node has been further than a journal that ends here, or may have been on another machine. */
+    boolean mayBePast(Journal.Start end) {
+        return found == null
+                ? isBlank && starts > 0
+                : found.compareTo(new Mark(starts, end.segment().number(), end.place())) > 0;
     }
 
-    /** Counts this start. Whatever {@link #isPast} showed must be on record by now. */
+    /** Counts this start. Whatever {@link #mayBePast} showed must be on record by now. */
     void begin() {
+        if (isBlank) {
+            makeFirstNoteDurable();
+        }
         long next =
                 Math.max(starts, Optional.ofNullable(found).map(Mark::starts).orElse(0L)) + 1;
         if (starts == 0) {
@@ -84,6 +93,19 @@ final class HighWater implements AutoCloseable {
         data.syncFolder();
         starts = next;
         onSynced(0, 0);
+    }
+
+    /** Or a power cut could leave a folder that has been started with no note. */
+    private void makeFirstNoteDurable() {
+        onSynced(0, 0);
+        if (file != null) {
+            try {
+                file.sync();
+                outside.syncFolder();
+            } catch (StorageException e) {
+                giveUp(e);
+            }
+        }
     }
 
     void onSynced(long segment, long place) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  */
 record SnapshotFile(Disk disk, SnapshotId id, boolean received) {
     private static final Pattern NAME =
-            Pattern.compile("snapshot-([0-9]{1,18})-term-([0-9]{1,18})-position-([0-9]{1,18})(-received)?");
+            Pattern.compile("snapshot-([0-9]{1,18})-term-([1-8]?[0-9]{1,18})-position-([0-9]{1,18})(-received)?");
 
     /** Oldest first. */
     static List<SnapshotFile> list(Disk disk) {

@@ -76,9 +76,10 @@ class OldCopyTest {
     }
 
     @Test
-    void aFolderThatIsMovedToAnotherMachineAndBackIsSound() throws IOException {
+    void aFolderThatIsMovedWithItsNoteToAnotherMachineAndBackIsSound() throws IOException {
         run(data, machine, 3);
         copyFiles(data, copy);
+        copyFiles(machine, newMachine);
         Files.delete(copy.resolve("lock"));
         assertThat(run(copy, newMachine, 3)).isEqualTo(Condition.CLEAN);
         assertThat(run(copy, machine, 3)).isEqualTo(Condition.CLEAN);
@@ -97,12 +98,31 @@ class OldCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An old copy on another machine has the same bytes as a folder that was moved there",
-            withExceptions = AssertionError.class)
     void anotherToolsOldCopyIsKnownOnANewMachine() throws IOException {
         run(data, machine, 3);
         copyFiles(data, copy);
+        run(data, machine, 3);
+        requireDamagedUntilRecorded(newMachine, false);
+    }
+
+    @Test
+    void soItIsIfItsFirstStartThereWasCutShort() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
+        try (DataFolder folder = DataFolder.open(FileDisk.open(copy), TestNode.IDENTITY, SMALL, _ -> {})) {
+            folder.keepHighWaterIn(FileDisk.open(newMachine), _ -> {});
+        }
+        requireDamagedUntilRecorded(newMachine, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An old image of a whole machine has the same bytes as a machine that lost its power then",
+            withExceptions = AssertionError.class)
+    void anOldCopyThatComesWithItsNoteIsKnown() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
+        copyFiles(machine, newMachine);
         run(data, machine, 3);
         assertThat(run(copy, newMachine, 0)).isEqualTo(Condition.DAMAGED);
     }

@@ -26,6 +26,15 @@ class SnapshotsTest {
     }
 
     @Test
+    void aSnapshotIsListedWhoseTermIsOfARecovery() {
+        SnapshotId late = new SnapshotId(7, 4_000_000_000L << 31, 900);
+        try (SnapshotWriter writer = snapshots.write(late)) {
+            writer.publish();
+        }
+        assertThat(snapshots.list()).containsExactly(late);
+    }
+
+    @Test
     void abandonedSnapshotLeavesNothing() {
         try (SnapshotWriter writer = snapshots.write(ID)) {
             writer.write(new byte[200_000]);

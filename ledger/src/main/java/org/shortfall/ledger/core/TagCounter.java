@@ -23,6 +23,8 @@ public final class TagCounter implements Section {
     private boolean usesEntryTimes;
     private long entryTimeNs;
     private long timeNs;
+    private boolean countsStepsBack;
+    private long stepsBack;
 
     public TagCounter(int shard, Effects effects) {
         this.shard = shard;
@@ -43,9 +45,21 @@ public final class TagCounter implements Section {
         usesEntryTimes = true;
     }
 
+    void countStepsBack() {
+        countsStepsBack = true;
+    }
+
+    /** Between two snapshots with the same count, the journal passes no time twice. */
+    public long stepsBack() {
+        return stepsBack;
+    }
+
     /** Time stands still while a new leader's clock catches up with its predecessor's. */
     public void nextEntry(long leadersTimeNs) {
         long behindNs = timeNs() - leadersTimeNs;
+        if (countsStepsBack && behindNs > MOST_HELD_BACK_NS) {
+            stepsBack++;
+        }
         entryTimeNs = behindNs > 0 && behindNs <= MOST_HELD_BACK_NS ? timeNs() : Times.toWholeMicros(leadersTimeNs);
     }
 
@@ -94,10 +108,14 @@ public final class TagCounter implements Section {
         boolean withTimes = usesEntryTimes;
         long positionNs = timeNs;
         long entryNs = entryTimeNs;
+        long steps = stepsBack;
         return new Items(1, (out, _) -> {
             out.varint(frozen.position()).varint(frozen.epoch());
             if (withTimes) {
                 out.i64(positionNs).i64(entryNs);
+            }
+            if (steps > 0) {
+                out.varint(steps);
             }
         });
     }
@@ -110,5 +128,6 @@ public final class TagCounter implements Section {
             timeNs = item.i64();
             entryTimeNs = item.i64();
         }
+        stepsBack = item.remaining() > 0 ? item.varint() : 0;
     }
 }

@@ -73,6 +73,9 @@ public final class Versions implements Section {
         if (version.has(RuleChange.DATED_ENTRIES)) {
             progress.dateByEntries();
         }
+        if (version.has(RuleChange.STEPS_BACK_ARE_COUNTED)) {
+            progress.countStepsBack();
+        }
         effects.activated(version);
     }
 
