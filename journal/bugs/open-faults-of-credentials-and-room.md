@@ -18,7 +18,8 @@ be replicated, and every such file made again at the upgrade. That is a change o
 ## A link with `#token=` stays in the browser's history
 
 The browser records the address before the page's script runs, and no page can delete that. A link that worked once would not start a wall screen again after a restart, which is its only use. Give
-such a screen a `read` token of its own, or type the token into the form. No test shows it, as WebDriver can't read the history.
+such a screen a `read` token of its own, or type the token into the form. `ConsoleMarksTest.aTokenInALinkIsNotKeptInTheHistory` is expected to fail:
+Chromium's history lists both the link and the address that the page put in its place.
 
 ## A shard whose reserve is spent takes no more new instruments
 

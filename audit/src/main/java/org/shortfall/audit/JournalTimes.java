@@ -139,7 +139,10 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     /** The time of the first position that the files still have, or zero if there is none yet. */
     long earliestNs() {
         if (!history.hasFirstEntry()) {
-            return history.snapshots().stream().findFirst().map(first -> markOf(first).timeNs).orElse(0L);
+            return history.snapshots().stream()
+                    .findFirst()
+                    .map(first -> markOf(first).timeNs)
+                    .orElse(0L);
         }
         ShardState state = empty().state();
         try (Replay replay = history.from(0)) {

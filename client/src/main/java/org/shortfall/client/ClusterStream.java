@@ -83,6 +83,11 @@ final class ClusterStream implements Dispatcher.Standing {
         return updates;
     }
 
+    /** Whether the subscriber asked for nothing so old. */
+    boolean isTooOld(Tag tag) {
+        return tag.position() < consistency.givenPosition(tag.shard());
+    }
+
     Gate gate(int shard) {
         return consistency.gate(token, shard);
     }

@@ -54,6 +54,11 @@ public final class Consistency {
         return after == null ? empty : empty.merge(after);
     }
 
+    /** The position in the token that the caller gave, or 0. */
+    long givenPosition(int shard) {
+        return after == null ? 0 : after.position(shard);
+    }
+
     Gate gate(Token floor, int shard) {
         if (floor.isUnconfirmed(shard)) {
             return Gate.CONFIRMED;

@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
@@ -91,10 +92,24 @@ final class ShardStream {
             heardNs = System.nanoTime();
             whole.onHeartbeat(listing.tag());
         } else if (event == Response.Event.CHANGES && listing.tag().epoch() > lastEpoch.orElse(Long.MAX_VALUE)) {
-            whole.onChanges(listing);
+            passOn(listing, whole::onChanges);
         } else if (event == Response.Event.UPDATES && listing.tag().epoch() >= lastEpoch.orElse(Long.MAX_VALUE)) {
-            whole.onUpdates(listing);
+            passOn(listing, whole::onUpdates);
         }
+    }
+
+    private void passOn(Listing answers, Consumer<Listing> to) {
+        if (whole.isTooOld(answers.tag())) {
+            leave();
+            onGap("the changes since the cursor are older than the read token");
+        } else {
+            to.accept(answers);
+        }
+    }
+
+    private void onGap(String reason) {
+        heardReasons = null;
+        whole.onGap(router.shard(), reason);
     }
 
     /** The stream as one connection carries it. */
@@ -119,8 +134,7 @@ final class ShardStream {
                 onEvent(streamed.event(), streamed.listing().agedBy(toMs(transitNs)));
             } else {
                 leg = null;
-                heardReasons = null;
-                whole.onGap(router.shard(), ((Response.StreamGap) response).reason());
+                onGap(((Response.StreamGap) response).reason());
             }
         }
 

@@ -34,6 +34,10 @@ final class Browser implements AutoCloseable {
                 .filter(node => node.scrollWidth > node.clientWidth
                     || (node.matches('.name, #cluster *') && node.scrollHeight > node.clientHeight + 2))
                 .map(node => node.id || node.className || node.tagName);""";
+    private static final String LISTED_ADDRESSES = """
+            const within = root => [...root.querySelectorAll('*')]
+                .flatMap(node => node.shadowRoot ? within(node.shadowRoot) : node.href ?? []);
+            setTimeout(() => arguments[0](within(document).filter(href => `${href}`.includes('127.0.0.1') || `${href}`.includes('localhost'))), 1000);""";
 
     /** Selenium warns that it has no DevTools bindings for this browser, and the tests use none. */
     private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium");
@@ -70,6 +74,18 @@ final class Browser implements AutoCloseable {
     void open(String url) {
         driver.get("about:blank");
         driver.get(url);
+    }
+
+    /** The addresses on the browser's own page of history, once it lists any. It leaves the page that was open. */
+    List<String> history() {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < PATIENCE.toNanos()) {
+            driver.get("chrome://history");
+            if (driver.executeAsyncScript(LISTED_ADDRESSES) instanceof List<?> found && !found.isEmpty()) {
+                return found.stream().map(String::valueOf).toList();
+            }
+        }
+        throw new IllegalStateException("The browser lists no history");
     }
 
     WebElement find(String selector) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.TimeoutException;
 import org.openqa.selenium.WindowType;
 
 /** Whatever the console shows that is old, partial or overridden says so, and every row can be reached. */
@@ -162,7 +162,7 @@ class ConsoleMarksTest {
 
         browser.driver.executeScript("""
                 const headers = { Authorization: "Bearer read" };
-                window.others = [1, 2, 3, 4, 5].map(() => fetch("v1/shortfalls/stream", { headers }).then((it) => it.text()).catch(() => ""));""");
+                window.others = [1, 2, 3, 4, 5, 6].map(() => fetch("v1/shortfalls/stream", { headers }).then((it) => it.text()).catch(() => ""));""");
 
         browser.sees("#health", "STALE: READS HELD UP");
         browser.seesPart("#health-reason", "Close a window");
@@ -170,14 +170,10 @@ class ConsoleMarksTest {
 
     @Test
     @Order(7)
-    @ExpectedToFail(
-            value = "Each window's stream keeps one of the browser's six connections to a node",
-            withExceptions = {TimeoutException.class, AssertionError.class})
     void sixWindowsAtOneNodeCanRead() {
         try (Browser own = new Browser()) {
             for (int window = 1; window <= 6; window++) {
-                // The sixth may not even finish loading.
-                own.driver.manage().timeouts().pageLoadTimeout(Duration.ofSeconds(window < 6 ? 60 : 5));
+                own.driver.manage().timeouts().pageLoadTimeout(Duration.ofSeconds(60));
                 own.driver.switchTo().newWindow(WindowType.WINDOW);
                 own.open(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/#token=read");
                 own.seesPart("#shortfalls-title", "in shortfall");
@@ -186,6 +182,35 @@ class ConsoleMarksTest {
             assertThat(own.driver.executeAsyncScript("""
                     fetch("v1/accounts/short-1", { headers: { Authorization: "Bearer read" }, signal: AbortSignal.timeout(5000) })
                         .then(() => "answered", (error) => error.name).then(arguments[0]);""")).isEqualTo("answered");
+        }
+    }
+
+    @Test
+    @Order(7)
+    void behindAProxyThatWantsCookiesTheStreamSendsThem() {
+        try (Browser own = new Browser()) {
+            own.driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", """
+                    const direct = fetch;
+                    window.fetch = (url, options) => options?.credentials === "omit"
+                        ? Promise.resolve(Response.json({ error: "sign in" }, { status: 401 }))
+                        : direct(url, options);"""));
+            own.open(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/#token=read");
+
+            own.seesPart("#shortfalls-title", "in shortfall");
+        }
+    }
+
+    @Test
+    @Order(7)
+    @ExpectedToFail(
+            value = "A browser records a link's address, with its token, before the page can take that out",
+            withExceptions = AssertionError.class)
+    void aTokenInALinkIsNotKeptInTheHistory() {
+        try (Browser own = new Browser()) {
+            own.open(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/#token=read");
+            own.sees("#own-node", "Node a1, site a");
+
+            assertThat(own.history()).noneMatch(address -> address.contains("token=read"));
         }
     }
 

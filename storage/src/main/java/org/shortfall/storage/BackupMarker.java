@@ -64,6 +64,7 @@ final class BackupMarker {
                 : new Recovery(
                         found.journal(),
                         Recovery.Condition.DAMAGED,
-                        disk + " is a backup or an older copy, or has lost its high-water file, so it counts as damaged until it has caught up");
+                        disk
+                                + " is a backup or an older copy, or has lost its high-water file, so it counts as damaged until it has caught up");
     }
 }

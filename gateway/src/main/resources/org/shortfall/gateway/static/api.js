@@ -56,7 +56,8 @@ export class Api {
     });
     if (response.ok) return response;
     const { error } = await response.json();
-    if (response.status === 401 || response.status === 403) this.#onRefused(error);
+    // A proxy may only have missed its cookie.
+    if ([401, 403].includes(response.status) && options.credentials !== "omit") this.#onRefused(error);
     throw Object.assign(new Error(inDeskWords(error)), { status: response.status });
   }
 }

@@ -42,7 +42,7 @@ function lost(stream, cluster) {
 /** The stream has its connection, so it goes on while no other call can get one. */
 function heldUp(cluster) {
   const reason =
-    "A browser makes six connections to a node, and each window keeps one. Close a window, or use another node.";
+    "A browser makes only a few connections to a node, and each window keeps one. Close a window, or use another node.";
   return cluster.areReadsHeldUp ? { ...stale("reads held up", reason), offers: cluster.nodesElsewhere } : null;
 }
 

@@ -19,6 +19,9 @@ export class Stream {
   #watchlist;
   #connection = new AbortController();
   #lastEventId = "";
+  /** A browser makes six connections to a node for calls with cookies, and six more for those without. */
+  #credentials = "omit";
+  #hasOpenedApart = false;
   #problem = "";
   #shardsAwaitingList = new Set();
   #shardsListed = new Set();
@@ -101,8 +104,7 @@ export class Stream {
 
   async #readUntilBroken(signal) {
     try {
-      const headers = { "Last-Event-ID": this.#lastEventId };
-      const response = await this.#api.open("v1/shortfalls/stream?stale=ok&updates=0.1", { headers, signal });
+      const response = await this.#open(signal);
       this.#quickest = { at: now(), sentMs: 0 };
       for await (const events of eventBatches(response.body)) {
         if (msSince(this.#watchedAt) > ASLEEP_MS) this.#watch();
@@ -113,6 +115,19 @@ export class Stream {
       return "the node ended the stream";
     } catch (error) {
       return error instanceof TypeError ? "the connection broke" : error.message;
+    }
+  }
+
+  /** It leaves the reads' connections alone, unless that has never worked: a proxy may want its cookie. */
+  async #open(signal) {
+    const options = { headers: { "Last-Event-ID": this.#lastEventId }, credentials: this.#credentials, signal };
+    try {
+      const response = await this.#api.open("v1/shortfalls/stream?stale=ok&updates=0.1", options);
+      this.#hasOpenedApart ||= this.#credentials === "omit";
+      return response;
+    } catch (error) {
+      this.#credentials = this.#hasOpenedApart || this.#credentials !== "omit" ? "omit" : "same-origin";
+      throw error;
     }
   }
 

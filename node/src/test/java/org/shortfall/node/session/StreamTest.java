@@ -84,6 +84,54 @@ class StreamTest extends WithCluster {
     }
 
     @Test
+    void aResumeWithALaterTokenGivesAGapAndNoOlderAnswer() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        StreamCursor cursor = cursorAtEpoch(client, 2);
+        client.subscribe(cursor, Consistency.after(client.token().including(tag(1, 5))), events::add);
+        FakeNode.Follower resumed = cluster.node("a1").followers.take();
+
+        resumed.sink().onChanges(tag(1, 4), answers(1, 4), List.of(), System.nanoTime());
+        resumed.sink().onChanges(tag(1, 6), answers(1, 6), List.of(), System.nanoTime());
+
+        assertThat(next(StreamEvent.Gap.class).reason()).contains("token");
+        resumed.cancelled().join();
+        FakeNode.Follower anew = cluster.node("a1").followers.take();
+        assertThat(anew.afterEpoch()).isEmpty();
+        anew.sink().onList(tag(1, 7), answers(1, 7), List.of(), System.nanoTime());
+        assertThat(next(StreamEvent.Listed.class).tag()).isEqualTo(tag(1, 7));
+    }
+
+    @Test
+    void aResumeWithALaterTokenGoesOnIfNoChangeCameBeforeIt() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        StreamCursor cursor = cursorAtEpoch(client, 2);
+        client.subscribe(cursor, Consistency.after(client.token().including(tag(1, 5))), events::add);
+
+        cluster.node("a1").followers.take().sink().onChanges(tag(1, 5), answers(1, 5), List.of(), System.nanoTime());
+
+        assertThat(next(StreamEvent.Changed.class).tag()).isEqualTo(tag(1, 5));
+    }
+
+    @Test
+    void aResumeWithNoTokenOfItsOwnMissesNothing() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        StreamCursor cursor = cursorAtEpoch(client, 2);
+        client.observe(client.token().including(tag(1, 5)));
+        client.subscribe(cursor, Consistency.SESSION, events::add);
+
+        cluster.node("a1").followers.take().sink().onChanges(tag(1, 4), answers(1, 4), List.of(), System.nanoTime());
+
+        assertThat(next(StreamEvent.Changed.class).tag()).isEqualTo(tag(1, 4));
+    }
+
+    private StreamCursor cursorAtEpoch(ShortfallClient client, long epoch) throws InterruptedException {
+        try (Subscription _ = client.subscribe(events::add)) {
+            cluster.node("a1").followers.take().sink().onList(tag(1, epoch), List.of(), List.of(), System.nanoTime());
+            return next(StreamEvent.Listed.class).cursor();
+        }
+    }
+
+    @Test
     void heartbeatsAreFreshOnlyWhileEveryShardSpeaks() throws Exception {
         cluster.pinned().subscribe(events::add);
         var one = cluster.node("a1").followers.take().sink();
