@@ -1040,6 +1040,15 @@ class BookerTest {
         assertHolds();
     }
 
+    @ParameterizedTest
+    @CsvSource({"000123,123", "123,000123", "0123,000123"})
+    void anExecIdThatHasLostItsLeadingZerosFlagsItsAccount(String first, String again) {
+        book(report("17=" + first), report("17=0124|32=7"), report("17=124"), report("17=1230"));
+        assertHolds("ACME 37");
+        book(report("17=" + again));
+        assertFlagged("ACME 47");
+    }
+
     @Test
     void oneTradeUnderTwoSourcesFlagsItsAccount() {
         book(report("17=1"), report("17=2"), report("17=3"));

@@ -65,6 +65,7 @@ public enum Part {
     SESSIONS(76),
     STRAY_AMENDMENTS(75),
     FILL_TRACES(74),
+    PADDINGS(89),
     GAP_DOUBTS(78),
     RENAMED_QUOTES(79),
     TRUSTED_MARKS(91),

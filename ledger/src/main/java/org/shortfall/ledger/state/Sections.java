@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.bookings.Paddings;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.definitions.ExpiredInstruments;
@@ -133,6 +134,7 @@ public final class Sections {
     public final Sessions sessions = new Sessions(this);
     public final Strays strays = new Strays(this);
     public final FillTraces traces = new FillTraces();
+    public final Paddings paddings = new Paddings();
     public final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
     public final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
@@ -242,6 +244,7 @@ public final class Sections {
         sections.put(Part.SESSIONS, sessions);
         sections.put(Part.STRAY_AMENDMENTS, strays);
         sections.put(Part.FILL_TRACES, traces);
+        sections.put(Part.PADDINGS, paddings);
         sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
         sections.put(Part.RENAMED_QUOTES, renamedQuotes);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);

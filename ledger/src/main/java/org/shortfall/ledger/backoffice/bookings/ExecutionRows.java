@@ -105,13 +105,16 @@ public final class ExecutionRows implements FillJudge {
         }
         long quantity = QuantityCode.of(postings.millionths(row));
         keys.keep(key, rows.books[row], rows.instruments[row], quantity, postings.price(row), postings.timeNs(row));
+        Texts execIds = postings.executions().execIds();
+        if (otherSources.areCompared()) {
+            state.paddings.note(rows.sources[row], execIds.array(), execIds.start(row), execIds.length(row));
+        }
         reports.dropSurplusDate();
         gaps.afterSaved(names.sources().name(rows.sources[row]), rows.accounts[row]);
         if (hasOrder(row)) {
             reports.leaveTrace(executionOf(row), postings.executions().orders().get(row));
         }
         if (lacksFirstFill(row)) {
-            Texts execIds = postings.executions().execIds();
             keys.keepAlias(key + FIRST_FILL_KEY, execIds.array(), execIds.start(row), execIds.length(row));
         }
         return Sight.FIRST;
@@ -162,6 +165,7 @@ public final class ExecutionRows implements FillJudge {
                                 execIds.array(),
                                 start,
                                 execIds.length(row)))
+                || state.paddings.otherLengths(rows.sources[row], execIds.array(), start, execIds.length(row)) != 0
                 || (state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs())
                 || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)
                         && (!otherNames.onOtherDates(idOf(row), timeNs).isEmpty()

@@ -16,7 +16,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 
 /**
- * Finds a trade that is booked under two sources. Two venues may number their executions alike, and even fill the halves of an order
+ * Finds a trade that is booked under two sources, or with and without its ExecID's leading zeros. Two venues may number their executions alike, and even fill the halves of an order
  * alike, so both stay booked, and an operator decides.
  */
 record OtherSources(Sections state) {
@@ -39,16 +39,31 @@ record OtherSources(Sections state) {
                         onOtherDates(id, own.original().timeNs()).stream())
                 .toList();
         for (Kept.Root other : others) {
-            if (areOne(own, other)) {
-                state.doubts.raise(
-                        state.names.accounts().id(id.account()),
-                        StoredReason.of(Reason.Cause.BOOKED_TWICE)
-                                .withInput(own.original().id())
-                                .withInstrument(own.original().instrument())
-                                .withDetail(
-                                        Wording.UNDER_OTHER_SOURCE,
-                                        other.original().id().source()));
+            doubtIfOne(
+                    own,
+                    other,
+                    Wording.UNDER_OTHER_SOURCE,
+                    other.original().id().source());
+        }
+        int source = state.names.sources().id(id.source());
+        state.paddings.note(source, id.execId());
+        state.paddings.otherSpellings(source, id.execId()).forEach(execId -> {
+            Kept.Root other =
+                    state.reports.rootOf(new ExecutionId(id.source(), id.tradeDate(), execId, id.account(), id.side()));
+            if (other != null && !other.original().id().equals(own.original().id())) {
+                doubtIfOne(own, other, Wording.OTHERWISE_PADDED, execId);
             }
+        });
+    }
+
+    private void doubtIfOne(Kept.Root own, Kept.Root other, Wording how, String detail) {
+        if (areOne(own, other)) {
+            state.doubts.raise(
+                    state.names.accounts().id(own.original().account()),
+                    StoredReason.of(Reason.Cause.BOOKED_TWICE)
+                            .withInput(own.original().id())
+                            .withInstrument(own.original().instrument())
+                            .withDetail(how, detail));
         }
     }
 
