@@ -46,6 +46,6 @@ By testers (models) who wrote none of the code. The first had three more changes
 | f61e3f1e | 307, with power cuts | Failed: a false flag after a second copy returned, since fixed, and one rule of the checker |
 | 092a441c | 401, 402, 403 | All failed, at load averages of 60 to 130 |
 
-The tester judged the checker wrong in the last three. Its workload moves a rate back and forth with whole rows, which are now refused as old, and it counts those as applied. It also does not know
-`bust_after_statement`. With both filtered out of copies of the records, those checks pass, and two others trip on the filter. The checker has not been mended, so no run has passed on that commit.
+The tester judged the checker wrong in the last three. Its workload moves a rate back and forth with whole rows, which are now refused as old, and it counts those as applied. It also reported
+`bust_after_statement`, and there it was right: [that flag was false](bugs/booked-fill-taken-for-a-bust.md). With both filtered out of copies of the records, those checks pass, and two others trip on the filter. The checker has not been mended, so no run has passed on that commit.
 That a plain workload meets this refusal counts against the rule, which should be weighed again.

@@ -22,6 +22,7 @@ import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.SUSPECT_FILL;
 import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,12 +32,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
@@ -641,6 +644,109 @@ class ActionOrderTest {
         assertThat(desk.send(dividend(1, "X", "1", 200))).isEqualTo(REFUSED);
 
         assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateCopyOfAMergersRatioDoesNotSplitABuyerThatWasRenamed(boolean isRenamedFirst) {
+        desk.tick("Y", "125", 2);
+        if (isRenamedFirst) {
+            desk.send(new SymbolChange("Y", "NEW"));
+        }
+        desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", isRenamedFirst ? "NEW" : "Y"));
+        desk.send(new SymbolChange("Y", "NEW"));
+        restart(desk);
+
+        assertThat(desk.send(new Split("vendor", 1, "X", 4, 5, 50 * SECOND, 100 * SECOND)))
+                .isEqualTo(REFUSED);
+
+        assertThat(desk.quantity("B", "NEW")).isEqualTo(1000);
+        assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anActionThatCameBeforeItsNameFlagsTheHoldersUntilItIsSentAgain(boolean isAlias) {
+        for (Input action : List.of(
+                new Split("actions", 1, "N1", 5, 4, 50 * SECOND, 100 * SECOND),
+                dividend(1, "N2", "1", 60),
+                new Expiry("N3", price("80")))) {
+            String name = FirmOrder.instrumentOf(action).orElseThrow();
+            assertThat(desk.rig.apply(action, action).outcomes()).containsOnly(REFUSED);
+            restart(desk);
+
+            desk.send(isAlias ? new Alias("X", name) : new SymbolChange("X", name));
+            desk.send(new SymbolChange(name, "X"));
+            assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+            assertThat(desk.send(action)).isEqualTo(SAVED);
+            assertThat(doubts(desk, "A")).isEmpty();
+        }
+    }
+
+    @Test
+    void itFlagsNobodyIfItIsBookedUnderAnotherNameOrIsOld() {
+        desk.rig.apply(dividend(1, "ISIN", "1", 60), dividend(2, "X", "1", 60), dividend(3, "OLD", "2", 70));
+        desk.send(new Alias("X", "ISIN"));
+        desk.clock(15 * DAY_S);
+        desk.send(new Alias("X", "OLD"));
+
+        assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.DISPUTED_ACTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, true", "60, false"})
+    void aNewInstrumentLacksARefusedActionThatIsStillToCome(long exS, boolean flagged) {
+        desk.rig.apply(dividend(1, "Z", "1", exS), stock("Z", 100));
+        desk.fill("C", "Z", 1, "100", 100);
+
+        assertThat(doubts(desk, "C").contains(Reason.Cause.DISPUTED_ACTION)).isEqualTo(flagged);
+    }
+
+    /** The letters are the split, two dividends of its instant, the first one's reversal, and a last price before them. */
+    @ParameterizedTest
+    @CsvSource({"sab, 47, 6000", "abs, 47, 6000", "asb, 47, 6000", "sarb, 48, 4000", "sabp, 48, 6000"})
+    void aSplitGoesBeforeTheDividendsOfItsInstant(String steps, int mark, int cash) {
+        for (char step : steps.toCharArray()) {
+            switch (step) {
+                case 's' -> desk.send(split(1, 2, 1, 50, 100));
+                case 'a' -> desk.send(dividend(1, "X", "1", 50));
+                case 'b' -> desk.send(dividend(2, "X", "2", 50));
+                case 'r' -> desk.send(dividend(3, "X", "-1", 50));
+                default -> desk.tick("X", "102", 40);
+            }
+            restart(desk);
+        }
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("" + cash);
+        assertThat(desk.rig.margin("A").equity()).isEqualByComparingTo("" + (cash + 2000 * mark));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 50})
+    void aLateMergerUnderItsBuyersFormerSymbolIsRefusedAndFlagged(long statedS) {
+        desk.tick("Y", "125", 2);
+        desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("Y", "NEW"));
+        restart(desk);
+
+        assertThat(desk.send(new SymbolChange("X", "Y", statedS * SECOND))).isEqualTo(REFUSED);
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+        assertThat(desk.send(new SymbolChange("X", "NEW", statedS * SECOND))).isEqualTo(SAVED);
+        assertThat(desk.quantity("A", "NEW")).isEqualTo(800);
+        assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.DISPUTED_ACTION);
+    }
+
+    @Test
+    void aMergerThatCameBeforeItsBuyersNewSymbolFlagsBothStocks() {
+        desk.tick("Y", "125", 2);
+        desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "NEW"));
+        restart(desk);
+
+        desk.send(new SymbolChange("Y", "NEW"));
+
+        assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
+        assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
     }
 
     /** Each X becomes 0.8 Y at 50 s. */

@@ -29,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Alias;
+import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.CutOff;
@@ -155,6 +156,49 @@ class MayBeStatedTest {
         desk.clock(2300 * 3600);
         reconcile(2200 * HOUR, 0);
         assertThat(causes("A")).doesNotContain(Reason.Cause.DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    void aDividendThatWasTakenBackIsOwedOnNoShares() {
+        desk.rig.apply(new Dividend("d", 1, "Y", ONE, 20 * HOUR), new Dividend("d", 2, "Y", -ONE, 20 * HOUR));
+        bookShares(30 * HOUR);
+
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneLateFillIsBookedAndAnotherDismissed(boolean isAppliedAgain) {
+        bookShares(30 * HOUR);
+        desk.send(new Fill("s", 2, "A", "", "Y", 3, 60 * ONE, 25 * HOUR));
+        long booked = position();
+        desk.send(FILL);
+        long dismissed = position();
+
+        desk.send(new Booking("A", booked, "ann", "the statement lacks it"));
+        desk.restart();
+        if (isAppliedAgain) {
+            reconcile(30 * HOUR, 0);
+        }
+        desk.send(new Dismissal("A", dismissed, "ann", "the statement has it"));
+
+        assertThat(desk.quantity("A", "Y")).isEqualTo(13);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"27, true", "20, false", "40, false"})
+    void aLateSplitThatAStatementCoversFlagsATradeThatWasCorrectedSince(long hour, boolean flagged) {
+        desk.send(FILL);
+        reconcile(30 * HOUR, 0);
+        desk.send(new FillCorrection("s", 2, FILL, 20, 60 * ONE));
+        desk.restart();
+        desk.send(new Split("s", 9, "Y", 5, 4, hour * HOUR, 500 * HOUR));
+        assertThat(causes("A").contains(BUST_AFTER_STATEMENT)).isEqualTo(flagged);
+
+        desk.clock(502 * 3600);
+        reconcile(501 * HOUR, 0);
+        assertThat(causes("A")).doesNotContain(BUST_AFTER_STATEMENT);
     }
 
     @Test

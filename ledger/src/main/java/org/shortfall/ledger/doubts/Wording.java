@@ -118,6 +118,9 @@ public enum Wording {
     BEFORE_JOINING(
             "it is from before two stocks were joined: if they were two companies, reconcile the holders; then confirm it"),
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
+    MERGED_INTO_NEW_NAME(
+            "%s was in a merger whose buyer had only just got its symbol, so the two changes may have crossed: reconcile the holders, then confirm it"),
+    AMENDED_IN_OLD_SHARES("a trade in %s was changed after a statement, and a split from between the two came later"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),
     LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),

@@ -206,6 +206,7 @@ public final class Sections {
         sections.put(Part.ARRIVALS, arrivals);
         sections.put(Part.DISPUTES, disputes.raised);
         sections.put(Part.OPEN_DISPUTES, disputes);
+        sections.put(Part.NAMELESS_ACTIONS, disputes.nameless);
         sections.put(Part.LOST_ACTIONS, lostActions);
         sections.put(Part.GIVEN_SPANS, undatedFills.spans);
         sections.put(Part.FORMER_NAMES, names.instruments().formerOwners);

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A broker's week is delivered to two shards in random orders, with repeats, outages and restores. Every account must end with
@@ -29,9 +30,11 @@ class AnyOrderTest {
 
     record Results(List<Verdict.Kind> shuffledAccounts, List<Failure> failures) {}
 
-    @Test
-    void everyAccountEndsRightOrSaysThatItMayNotBe() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyAccountEndsRightOrSaysThatItMayNotBe(boolean isWide) {
         List<Results> results = LongStream.range(FIRST, FIRST + SEEDS)
+                .map(seed -> isWide ? ~seed : seed)
                 .parallel()
                 .mapToObj(AnyOrderTest::run)
                 .toList();

@@ -46,7 +46,7 @@ final class Author {
     private final Week week;
     private final List<Consumer<Model>> history = new ArrayList<>();
     private final Map<Integer, Deal> deals = new HashMap<>();
-    private final List<BigDecimal> paid = new ArrayList<>();
+    private final Map<String, List<BigDecimal>> paid = new HashMap<>();
     private final Set<String> opened = new HashSet<>();
     private final Set<String> splitsTaken = new HashSet<>();
     private final Map<String, Integer> lastDelivery = new HashMap<>();
@@ -70,6 +70,9 @@ final class Author {
                 case Event.Price price -> price(price);
                 case Event.Split split -> split(split.stock(), split.newShares(), split.oldShares(), null);
                 case Event.Dividend dividend -> dividend(dividend);
+                case Event.FalseDividend dividend -> takeBack(dividend);
+                case Event.FalseSplit split -> withdraw(split);
+                case Event.Renaming renaming -> rename(renaming.stock());
                 case Event.StockMerger merger -> merge(merger.target(), merger.buyer());
                 case Event.CashMerger merger -> buyOut(merger.stock());
                 case Event.Exercise exercise -> deliver(exercise.account(), exercise.option(), exercise.percent());
@@ -94,11 +97,19 @@ final class Author {
         });
         Map<String, BigDecimal> cash = balances(account);
         send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
-        // An account of cash alone gets a position of 0, as some statements list it.
+        // An account of cash alone may get a position of 0, as some statements list it. One with a debit needs it.
         List<Row> rows = positions(account).isEmpty()
                 ? List.of(Row.of("positions", "account", account, "instrument", Firm.UNTRADED, "quantity", 0))
                 : positions(account);
-        send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
+        if (week.has(Week.Trait.OPENINGS_IN_PARTS)
+                && (!positions(account).isEmpty() || cash.get(Model.USD).signum() >= 0)) {
+            positions(account).forEach(row -> send("positions " + parts, Way.OPEN, account, row));
+        } else {
+            send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
+        }
+        if (week.has(Week.Trait.OPENINGS_AGAIN) && !positions(account).isEmpty()) {
+            send("undated", Way.SECOND_ROUTE, account, rows.getFirst());
+        }
         if (cash.get(Firm.EURO).signum() != 0) {
             Row row = numbered("cash", "bank").with("account", account, "amount", cents(cash.get(Firm.EURO)));
             send("euros", Way.LOAD, account, row.with("currency", Firm.EURO));
@@ -185,7 +196,7 @@ final class Author {
     private String purposeOf(Event.Cash cash) {
         boolean isNeeded = week.equals(week.inManualOrder())
                 && all(Event.Dividend.class).anyMatch(dividend -> dividend.time() < now);
-        return !isNeeded ? null : cash.amount() > 0 ? "deposit" : "withdrawal";
+        return !isNeeded && !week.has(Week.Trait.PURPOSES) ? null : cash.amount() > 0 ? "deposit" : "withdrawal";
     }
 
     /**
@@ -274,8 +285,9 @@ final class Author {
         model.optionsOn(stock).forEach(option -> namesBefore.put(option.id, option.name));
         happen(then -> then.split(stock, number(newShares), number(oldShares)));
         Row row = numbered("splits", "actions")
-                .with("instrument", stock, "new_shares", newShares, "old_shares", oldShares, "effective", time());
-        send("split", Way.ANNOUNCE, null, row);
+                .with("instrument", model.instrument(stock).name, "effective", time())
+                .with("new_shares", newShares, "old_shares", oldShares);
+        announce("split", row);
         List<Instrument> options = model.optionsOn(stock);
         if (merger != null) {
             merger.run();
@@ -294,9 +306,11 @@ final class Author {
     private void dividend(Event.Dividend dividend) {
         Instrument stock = model.instrument(dividend.stock());
         BigDecimal amount = cents(stock.mark.multiply(BigDecimal.valueOf(dividend.thousandthsOfMark(), 3)));
+        List<BigDecimal> others =
+                paid.computeIfAbsent(week.has(Week.Trait.LIKE_DIVIDENDS) ? stock.id : "", _ -> new ArrayList<>());
         if (stock.gone
                 || amount.signum() == 0
-                || paid.stream()
+                || others.stream()
                         .anyMatch(other -> other.subtract(amount).abs().compareTo(Model.share("0.02", amount)) <= 0)
                 || all(Event.Dividend.class)
                         .anyMatch(other -> other.stock().equals(stock.id)
@@ -304,15 +318,67 @@ final class Author {
                                 && now - other.time() < When.DAY)) {
             return;
         }
-        paid.add(amount);
+        others.add(amount);
         happen(then -> then.dividend(stock.id, amount, dividend.time() + dividend.paidAfterDays() * When.DAY));
-        Row row = numbered("dividends", "actions").with("instrument", stock.id, "amount", amount, "ex_time", time());
-        send("dividend", Way.ANNOUNCE, null, row);
-        for (Instrument option :
-                dividend.thousandthsOfMark() > 50 ? model.optionsOn(stock.id) : List.<Instrument>of()) {
+        Row row = numbered("dividends", "actions").with("instrument", stock.name, "amount", amount, "ex_time", time());
+        announce("dividend", row.with("type", dividend.isSpecial() ? "special" : null));
+        boolean adjusts = dividend.isSpecial() || dividend.thousandthsOfMark() > 50;
+        for (Instrument option : adjusts ? model.optionsOn(stock.id) : List.<Instrument>of()) {
             BigDecimal cut = amount.multiply(option.deliverable).divide(option.multiplier, 2, HALF_UP);
             adjust(option, option.name, cents(option.strike.subtract(cut)), option.multiplier);
         }
+    }
+
+    private void announce(String part, Row action) {
+        send(part, Way.ANNOUNCE, null, action);
+        if (week.has(Week.Trait.TWO_VENDORS)) {
+            send("copy of " + part, Way.SECOND_ROUTE, null, action.with("source", "vendor"));
+        }
+    }
+
+    /** Its amount is unlike any true dividend's. */
+    private void takeBack(Event.FalseDividend event) {
+        Instrument stock = model.instrument(event.stock());
+        BigDecimal amount = cents(Model.share("0.03", stock.mark));
+        if (!stock.gone) {
+            Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time());
+            send("false-dividend", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount));
+            send("reversal", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount.negate()));
+        }
+    }
+
+    /** Its ratio is unlike any true split's. */
+    private void withdraw(Event.FalseSplit event) {
+        Instrument stock = model.instrument(event.stock());
+        if (!stock.gone) {
+            Row row = Row.of("splits", "source", "actions", "instrument", stock.name)
+                    .with("effective", When.instant(now + When.HOUR + 30));
+            send("false-split", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "new_shares", 7, "old_shares", 1));
+            send("withdrawal", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "new_shares", 1, "old_shares", 7));
+        }
+    }
+
+    private void rename(String id) {
+        if (!model.instrument(id).gone) {
+            changeSymbol("renaming", model.instrument(id).name, id + "N");
+            happen(then -> then.instrument(id).name = id + "N");
+        }
+    }
+
+    private void changeSymbol(String part, String from, String to) {
+        Row row = Row.of("symbol-changes", "instrument", from, "new_symbol", to);
+        send(part, Way.LOAD, null, row.with("effective", week.has(Week.Trait.DATED_SYMBOL_CHANGES) ? time() : null));
+    }
+
+    /** If such cash is lost, a statement has it in place of the dividend, and gives no sign. That is a known issue. */
+    boolean isJustADividend(Call call) {
+        String amount = call.rows().getFirst().cells().get("amount");
+        List<BigDecimal> sums = new ArrayList<>(List.of(ZERO));
+        model.account(call.account())
+                .dividends
+                .forEach(dividend -> List.copyOf(sums).forEach(sum -> sums.add(sum.add(dividend.amount()))));
+        return amount != null
+                && sums.stream().anyMatch(sum -> cents(sum).abs().compareTo(new BigDecimal(amount).abs()) == 0);
     }
 
     private void pay(Event.Payment payment) {
@@ -323,7 +389,8 @@ final class Author {
             BigDecimal amount = cents(due.stream().map(Model.Unpaid::amount).reduce(ZERO, BigDecimal::add));
             if (amount.signum() != 0) {
                 Row row = numbered("cash", "bank").with("account", account, "amount", amount);
-                row = row.with("currency", due.getFirst().currency(), "time", time());
+                row = row.with("currency", due.getFirst().currency(), "time", time())
+                        .with("purpose", week.has(Week.Trait.PURPOSES) ? "dividend" : null);
                 send("payment to " + account, Way.SECOND_ROUTE, account, row);
             }
         }
@@ -347,7 +414,7 @@ final class Author {
             BigDecimal ratio = model.instrument(target).mark.divide(model.instrument(buyer).mark, 2, HALF_UP);
             split(target, ratio.movePointRight(2).intValueExact(), 100, () -> {
                 happen(then -> then.merge(target, buyer));
-                send("merger", Way.LOAD, null, Row.of("symbol-changes", "instrument", target, "new_symbol", buyer));
+                changeSymbol("merger", model.instrument(target).name, model.instrument(buyer).name);
             });
         }
     }
@@ -383,7 +450,7 @@ final class Author {
         BigDecimal price = expiring.isOption() ? cents(expiring.inTheMoney()) : expiring.mark;
         if (expiring.isOption() && !expiry.inCash() && price.signum() > 0) {
             Firm.ACCOUNTS.forEach(account -> deliver(account, expiring.id, 100));
-            price = ZERO;
+            price = week.has(Week.Trait.SETTLED_AT_VALUE) ? price : ZERO;
         }
         settle(expiring, price);
     }

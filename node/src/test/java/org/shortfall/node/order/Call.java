@@ -30,6 +30,10 @@ record Call(String key, int time, int due, Way way, String account, List<Row> ro
         return rows.getFirst().kind().equals("prices");
     }
 
+    boolean isTradeOrCash() {
+        return way == Way.LOAD && (key.endsWith(" trade") || key.endsWith(" cash"));
+    }
+
     @Override
     public String toString() {
         String how = switch (way) {

@@ -36,7 +36,20 @@ sealed interface Event {
     record Split(int time, String stock, int newShares, int oldShares) implements Event {}
 
     /** Statements lack it until it is paid. */
-    record Dividend(int time, String stock, int thousandthsOfMark, int paidAfterDays) implements Event {}
+    record Dividend(int time, String stock, int thousandthsOfMark, int paidAfterDays, boolean isSpecial)
+            implements Event {
+        Dividend(int time, String stock, int thousandthsOfMark, int paidAfterDays) {
+            this(time, stock, thousandthsOfMark, paidAfterDays, false);
+        }
+    }
+
+    /** A vendor sends a dividend that there is not, and takes it back. */
+    record FalseDividend(int time, String stock) implements Event {}
+
+    /** A vendor announces a split for an hour later, and withdraws it. */
+    record FalseSplit(int time, String stock) implements Event {}
+
+    record Renaming(int time, String stock) implements Event {}
 
     /** The bank reports the payment of the dividend that was due then, as cash. */
     record Payment(int time, int dueTime) implements Event {}

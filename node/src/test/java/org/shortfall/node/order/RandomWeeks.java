@@ -16,11 +16,19 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.shortfall.node.order.Event.Route;
 
-/** Draws a week from a seed, and then deliveries of it. Most of a week's events concern a few instruments, so that they meet. */
+/** Draws a week from a seed, and then deliveries of it. Most of a week's events concern a few instruments, so that they meet.
+ * A negative seed gives a wide week: it is busier, has more kinds of event and of route, and loses reports. */
 final class RandomWeeks {
     private static final List<List<Integer>> RATIOS =
             List.of(List.of(2, 1), List.of(2, 1), List.of(3, 1), List.of(3, 2), List.of(5, 4), List.of(1, 2));
 
+    private static final List<Week.Trait> PLAIN_TRAITS = List.of(
+            Week.Trait.OSI_SYMBOLS,
+            Week.Trait.QUIET_SHARDS,
+            Week.Trait.REFUSALS_RESENT,
+            Week.Trait.STATED_INPUTS_DISMISSED);
+
+    private final boolean isWide;
     private final SplittableRandom random;
     private final List<Event> events = new ArrayList<>();
     private final Set<Integer> minutes = new HashSet<>();
@@ -30,6 +38,7 @@ final class RandomWeeks {
     final Week week;
 
     RandomWeeks(long seed) {
+        isWide = seed < 0;
         random = new SplittableRandom(seed);
         String favourite = pick(List.of("AAA", "AAA", "CCC"));
         stocks.addAll(List.of(favourite, favourite, favourite, favourite));
@@ -40,6 +49,9 @@ final class RandomWeeks {
                 Firm.OPTIONS.stream().filter(id -> id.startsWith(favourite)).toList());
         Firm.ACCOUNTS.forEach(this::account);
         actions();
+        if (isWide) {
+            rareActions();
+        }
         for (int day = 0; day < DAYS; day++) {
             for (String instrument : Stream.concat(traded.stream().distinct(), Stream.of(Firm.EURO))
                     .toList()) {
@@ -49,8 +61,8 @@ final class RandomWeeks {
             }
         }
         events.sort(Comparator.comparingInt(Event::time));
-        List<Week.Trait> traits =
-                Stream.of(Week.Trait.values()).filter(_ -> chance(0.5)).toList();
+        List<Week.Trait> traits = (isWide ? List.of(Week.Trait.values()) : PLAIN_TRAITS)
+                .stream().filter(_ -> chance(0.5)).toList();
         week = new Week(List.copyOf(events), Firm.OPTIONS, traits, Map.of(), List.of());
     }
 
@@ -72,7 +84,7 @@ final class RandomWeeks {
             events.add(
                     new Event.Cash(time(random.nextInt(first + 1, DAYS), 9, 20), account, currency, amount, route()));
         }
-        double statements = pick(List.of(0.0, 0.3, 0.8));
+        double statements = pick(isWide ? List.of(0.3, 0.6, 1.0) : List.of(0.0, 0.3, 0.8));
         for (int day = first + 1; day < DAYS; day++) {
             if (chance(statements)) {
                 events.add(new Event.Statement(time(day, 21, 24), account));
@@ -89,7 +101,7 @@ final class RandomWeeks {
         int time = time(day, 13, 20);
         events.add(new Event.Trade(
                 time, account, book, instrument, quantity(instrument), random.nextInt(-9, 10), route()));
-        while (chance(0.25)) {
+        while (chance(isWide ? 0.35 : 0.25)) {
             int percent = pick(List.of(0, 0, 50, 100, 150));
             int later = time(Math.min(DAYS - 1, day + random.nextInt(3)), 13, 24);
             events.add(new Event.Amendment(later, time, percent, random.nextInt(1, 10), chance(0.5)));
@@ -107,7 +119,7 @@ final class RandomWeeks {
                     new Event.Dividend(actionTime(), pick(stocks), size, pick(List.of(0, 0, 1, 2, 30)));
             events.add(dividend);
             int due = dividend.time() + dividend.paidAfterDays() * DAY;
-            if (due < DAYS * DAY && chance(0.2)) {
+            if (due < DAYS * DAY && chance(isWide ? 0.5 : 0.2)) {
                 events.add(new Event.Payment(time(due / DAY, 15, 20), due));
             }
         }
@@ -124,13 +136,42 @@ final class RandomWeeks {
         });
     }
 
+    private void rareActions() {
+        for (Event event : List.copyOf(events)) {
+            if (event instanceof Event.Split split && chance(0.2)) {
+                events.add(new Event.Dividend(split.time(), split.stock(), random.nextInt(3, 15), 1));
+            }
+        }
+        if (chance(0.2)) {
+            events.add(new Event.Dividend(actionTime(), pick(stocks), random.nextInt(3, 15), 2, true));
+        }
+        if (chance(0.2)) {
+            events.add(new Event.FalseDividend(actionTime(), pick(stocks)));
+        }
+        if (chance(0.15)) {
+            events.add(new Event.FalseSplit(actionTime(), pick(stocks)));
+        }
+        if (chance(0.25)) {
+            events.add(new Event.Renaming(actionTime(), pick(stocks)));
+        }
+    }
+
     /** The week with some or all of its calls early, late or repeated, and perhaps with faults. */
     Week shuffled() {
         double moved = pick(List.of(0.05, 0.15, 0.4, 1.0));
         int reach = pick(List.of(3 * HOUR, DAY, When.END));
         Map<String, List<Integer>> arrivals = new HashMap<>();
-        for (Call call : new Author(week).calls) {
+        Author author = new Author(week);
+        for (Call call : author.calls) {
             if (call.way() == Call.Way.FEED || (call.way() == Call.Way.SECOND_ROUTE && chance(0.6))) {
+                continue;
+            }
+            if (isWide
+                    && call.isTradeOrCash()
+                    && isStatedAfter(call)
+                    && chance(0.05)
+                    && !author.isJustADividend(call)) {
+                arrivals.put(call.key(), List.of());
                 continue;
             }
             // Late firm-wide inputs reach every account, but there are few of them.
@@ -156,6 +197,13 @@ final class RandomWeeks {
             from = until;
         }
         return week.withDelivery(arrivals, faults);
+    }
+
+    private boolean isStatedAfter(Call call) {
+        return events.stream()
+                .anyMatch(event -> event instanceof Event.Statement statement
+                        && statement.account().equals(call.account())
+                        && statement.time() > call.time());
     }
 
     private int quantity(String instrument) {

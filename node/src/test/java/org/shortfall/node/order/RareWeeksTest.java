@@ -11,7 +11,8 @@ class RareWeeksTest {
     @ValueSource(
             longs = {
                 885, 1457, 4044, 6987, 7347, 11507, 12694, 15675, 16048, 16129, 16447, 24745, 25309, 32161, 32763,
-                35616, 36220, 36316, 39871, 52828, 81556, 87789, 89425
+                35616, 36220, 36316, 39871, 52828, 81556, 87789, 89425, -249, -723, -728, -16250, -17764, -17982,
+                -35211, -35921, -37472, -38043, -38693, -78529
             })
     void everyAccountEndsRightOrSaysThatItMayNotBe(long seed) {
         assertThat(AnyOrderTest.run(seed).failures()).isEmpty();

@@ -23,6 +23,7 @@ import org.shortfall.model.Margin;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tick;
+import org.shortfall.model.UnknownTime;
 
 /** Delivers a week to two shards, and keeps what became of each call and each account. */
 final class Run {
@@ -45,6 +46,9 @@ final class Run {
 
     Run(Week week) {
         author = new Author(week);
+        author.calls.stream()
+                .filter(call -> call.isTradeOrCash() && week.arrivalsOf(call).isEmpty())
+                .forEach(call -> author.lastUnreported.merge(call.account(), call.time(), Math::max));
         advance(0, true);
         author.setup.forEach(row -> cluster.submit(read(row)).requireNotRefused());
         List<Step> steps = new ArrayList<>();
@@ -82,9 +86,11 @@ final class Run {
     /** A true statement adds nothing unless a report was lost, so only then does its refusal explain anything. */
     private String refusalOf(String account) {
         int lostAt = author.lastUnreported.getOrDefault(account, Integer.MAX_VALUE);
-        boolean isMadeUp = taken.stream()
-                .anyMatch(call ->
-                        call.way() == Call.Way.RECONCILE && account.equals(call.account()) && call.time() > lostAt);
+        boolean isMadeUp = taken.stream().anyMatch(call -> isStatement(call, account, lostAt));
+        if (lostAt != Integer.MAX_VALUE
+                && author.calls.stream().noneMatch(call -> isStatement(call, account, lostAt))) {
+            return "no statement has what was lost";
+        }
         return author.calls.stream()
                 .filter(call -> account.equals(call.account()) && refused.containsKey(call))
                 .filter(call -> call.way() != Call.Way.RECONCILE || (call.time() > lostAt && !isMadeUp))
@@ -92,6 +98,10 @@ final class Run {
                 .map(refused::get)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static boolean isStatement(Call call, String account, int after) {
+        return call.way() == Call.Way.RECONCILE && account.equals(call.account()) && call.time() > after;
     }
 
     private void dismissWhatWasStated(Shard shard) {
@@ -143,6 +153,9 @@ final class Run {
             unanswered.add(call);
             return;
         }
+        if (isUndatedOpening(call) && !isCopy(call)) {
+            return;
+        }
         try {
             String outcome = call.way() == Call.Way.RECONCILE ? reconcile(call) : load(call);
             taken.add(call);
@@ -156,8 +169,20 @@ final class Run {
         }
     }
 
+    private static boolean isUndatedOpening(Call call) {
+        return call.key().endsWith(" undated");
+    }
+
+    /** If it came first, it would be taken to be in the shares of its arrival, as the manual says. */
+    private boolean isCopy(Call call) {
+        return taken.stream()
+                .anyMatch(other -> other.way() == Call.Way.OPEN && other.rows().containsAll(call.rows()));
+    }
+
     private String load(Call call) {
-        if (call.way() == Call.Way.OPEN) {
+        if (isUndatedOpening(call)) {
+            cluster.submit(UnknownTime.ofPositions(call.account())).requireNotRefused();
+        } else if (call.way() == Call.Way.OPEN) {
             new Reconciler(cluster.client()).cutOff(List.of(CutOff.ofOpening(call.account(), When.ns(call.time()))));
         }
         List<Ack> acks = cluster.submitAll(call.rows().stream().map(this::read).toList());

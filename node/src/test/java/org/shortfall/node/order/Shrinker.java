@@ -108,6 +108,9 @@ final class Shrinker {
         for (Call call : new Author(week).calls) {
             List<Integer> times = week.arrivalsOf(call);
             if (times.isEmpty()) {
+                if (call.isTradeOrCash()) {
+                    words.add("lost");
+                }
                 continue;
             }
             String word = call.key().split(" ", -1)[1]
@@ -137,6 +140,10 @@ final class Shrinker {
                                             line.contains("=" + row.cells().get("instrument") + ",")))
                     .forEach(row -> lines.add(When.text(0) + "  " + row));
             lines.addAll(run.log);
+            run.author.calls.stream()
+                    .filter(call ->
+                            call.isTradeOrCash() && week.arrivalsOf(call).isEmpty())
+                    .forEach(call -> lines.add("Never sent    " + call));
         }
         String who = failure.account().isEmpty()
                 ? ""

@@ -12,6 +12,7 @@ import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.ledger.Applied;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -99,8 +100,8 @@ final class TwoShards {
 
     void publish(Tick tick) {
         for (Shard shard : shards) {
-            if (!shard.away) {
-                int id = shard.ledger.names().instruments().id(tick.instrument());
+            int id = shard.ledger.names().instruments().id(tick.instrument());
+            if (!shard.away && id != Names.UNKNOWN) {
                 shard.epoch(new Marks.Builder(1)
                         .add(id, tick.price(), tick.timeNs())
                         .build());

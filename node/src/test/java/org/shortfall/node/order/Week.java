@@ -22,7 +22,21 @@ record Week(
         /** At the end, whatever was refused is sent once more. */
         REFUSALS_RESENT,
         /** At the end, an operator dismisses what a cut-off holds back, as the flag says to if the statement has it. */
-        STATED_INPUTS_DISMISSED
+        STATED_INPUTS_DISMISSED,
+        /** A second vendor reports each split and dividend too. */
+        TWO_VENDORS,
+        /** All cash says what it is for. */
+        PURPOSES,
+        /** Each opening position comes in a call of its own, and an account of cash alone has none. */
+        OPENINGS_IN_PARTS,
+        /** Opening positions may come again without their cut-off. */
+        OPENINGS_AGAIN,
+        /** Two stocks may pay the same amount. */
+        LIKE_DIVIDENDS,
+        /** A change of symbol states its time. */
+        DATED_SYMBOL_CHANGES,
+        /** An option that is delivered is also settled at its value, and not at 0. */
+        SETTLED_AT_VALUE
     }
 
     /**

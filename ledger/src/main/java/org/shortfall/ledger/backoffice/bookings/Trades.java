@@ -173,6 +173,7 @@ public final class Trades {
                             dividends.paidOn(buyer),
                             dividends.accrualOf(buyer, 0, mergedNs)));
             state.payments.accrued(account, buyer, mergedNs);
+            state.fractions.carriedThrough(account, buyer);
             closeIfExpired(account, book, adjustments.of(buyer));
             state.doubts.traded(account, buyer);
             return;

@@ -9,9 +9,11 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Times;
 
 /** A merger moves holdings share for share, as it arrives. This flags those that it moves unless that is plainly right. */
 record Mergers(Sections state) {
@@ -46,6 +48,18 @@ record Mergers(Sections state) {
         } else if (survivor == buyer) {
             state.arrivals.absorbed(target, mergedNs);
         }
+        // The two rows may have crossed: this one is a plain change of symbol, and the buyer's was the merger.
+        long sinceNs = statedNs == 0 && ratio == null ? arrivedNs - Splits.TWINS_APART_NS : mergedNs;
+        long renamedNs = state.arrivals.renamedNs(buyer);
+        if (renamedNs > Math.max(0, sinceNs) && ratioOf(buyer, renamedNs) != null) {
+            doubt(target, survivor, Wording.MERGED_INTO_NEW_NAME);
+            state.doubts.raiseOnAllWhoHaveHeld(
+                    buyer,
+                    Reason.Cause.LATE_SPLIT,
+                    Phrase.of(
+                            Wording.MERGED_INTO_NEW_NAME,
+                            state.names.instruments().name(target)));
+        }
         // The doubts of the one that loses its id end with it.
         int loser = survivor == buyer ? target : buyer;
         if (state.doubts.onInstruments.of(loser).stream()
@@ -55,6 +69,22 @@ record Mergers(Sections state) {
                     .optionsOn(loser)
                     .forEach(option ->
                             state.doubts.tieAllWhoHaveHeld(option, new Tie(survivor, Reason.Cause.UNSURE_MERGER)));
+        }
+    }
+
+    /** A late merger names its buyer as it was then called. That must not pass for the reuse of a ticker. */
+    void requireFreeName(int id, int owner, SymbolChange change) {
+        long statedNs = change.effectiveNs();
+        if (statedNs != 0
+                && statedNs < state.arrivals.renamedNs(owner)
+                && ratioOf(id, statedNs) != null
+                && !state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "%1$s may still have been the symbol of %2$s at that time. For a merger, name %2$s. To reuse the ticker, state a time from %3$s on"
+                            .formatted(
+                                    change.newSymbol(),
+                                    state.names.instruments().name(owner),
+                                    Times.toInstant(state.arrivals.renamedNs(owner))));
         }
     }
 

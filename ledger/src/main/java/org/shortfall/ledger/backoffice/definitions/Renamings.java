@@ -114,8 +114,11 @@ public final class Renamings {
                 buy(id, buyer);
                 return Verdict.SAVED;
             }
+        } else if (buyer != id && isStock(id) && isStock(buyer)) {
+            new Mergers(state).requireFreeName(id, buyer, change);
         }
         give(change.newSymbol(), id, change.effectiveNs());
+        state.arrivals.renamed(id, change.effectiveNs());
         if (state.calendar.of(id).count() > 0) {
             state.splitAgreement.rename(names.name(id), change.newSymbol());
         }

@@ -353,9 +353,9 @@ public final class DividendPayer {
                 doubtPriceAndOptions(entry);
                 state.payments.paid(stock, entry.dividend().exTimeNs());
             }
-            if (lowersAgain) {
-                marks.lower(entry);
-            }
+        }
+        if (lowersAgain) {
+            marks.lower(stock, later.stream().map(Entry::dividend).toList());
         }
     }
 

@@ -108,7 +108,7 @@ public final class Dividends implements Section {
     }
 
     /** Whether it has been sent more often than it has been taken back. */
-    boolean stands(int instrument, Dividend dividend) {
+    public boolean stands(int instrument, Dividend dividend) {
         return near(instrument, dividend.exTimeNs(), 0)
                         .mapToLong(Dividend::amount)
                         .filter(amount -> Math.abs(amount) == Math.abs(dividend.amount()))

@@ -4,8 +4,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -30,9 +33,10 @@ import org.shortfall.model.Tick;
 public record ExMarks(Sections state, Consumer<Tick> ticks) {
     /** {@code markPaid} adds the dividend to those that have been paid. */
     void paying(Entry entry, Runnable markPaid) {
-        BitSet derived = derivedEras(entry.instrument(), entry.dividend().exTimeNs());
+        // That includes the shares of a split at the ex time itself, whose lowered price can't be dated before it.
+        BitSet derived = derivedEras(entry.instrument(), entry.dividend().exTimeNs() - 1);
         markPaid.run();
-        lower(entry);
+        lower(entry.instrument(), List.of(entry.dividend()));
         deriveAgain(entry.instrument(), derived);
     }
 
@@ -42,42 +46,48 @@ public record ExMarks(Sections state, Consumer<Tick> ticks) {
         Verdict verdict = take.get();
         if (verdict.equals(Verdict.SAVED) && quoteAt(id, timeNs).timeNs() == timeNs) {
             SplitHistory splits = erasOf(id);
-            state.dividends.paid(id).stream()
+            List<Dividend> inThePrice = state.dividends.paid(id).stream()
                     // Later shares with a price of their own have had their dividends taken out of that.
                     .filter(dividend -> splits == null
                             || splits.eraAt(dividend.exTimeNs()) == splits.eraAt(timeNs)
                             || (dividend.exTimeNs() > timeNs
                                     && quoteAt(id, dividend.exTimeNs()).origin() == Quote.Origin.CARRIED))
                     .sorted(Comparator.comparingLong(Dividend::exTimeNs))
-                    .toList()
-                    .forEach(dividend -> lower(new Entry(id, dividend)));
+                    .toList();
+            lower(id, inThePrice);
             deriveAgain(id, derived);
         }
         return verdict;
     }
 
+    /** Dividends at the very time of a split go together, as the first would leave a price that is dated then. */
+    void lower(int id, List<Dividend> dividends) {
+        if (erasOf(id) == null) {
+            dividends.forEach(each -> lower(id, each.exTimeNs(), each.amount()));
+        } else {
+            dividends.stream()
+                    .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new))
+                    .forEach((exTimeNs, amount) -> lower(id, exTimeNs, amount));
+        }
+    }
+
     /** A bond's price leaves out its coupon, and an opening price has no time to judge it by. */
-    void lower(Entry entry) {
-        int id = entry.instrument();
-        Quote latest = quoteAt(id, entry.dividend().exTimeNs());
+    private void lower(int id, long exTimeNs, long amount) {
+        Quote latest = quoteAt(id, exTimeNs);
         SplitHistory splits = state.adjustments.of(id).splits();
         long timeNs = latest.timeNs() + 1;
         long mark = state.adjustments.marketMark(id);
         if (splits != null) {
-            int era = state.versions.has(RuleChange.LATE_PRICES_GO_EX)
-                    ? splits.eraAt(entry.dividend().exTimeNs())
-                    : splits.presentEra();
+            int era = state.versions.has(RuleChange.LATE_PRICES_GO_EX) ? splits.eraAt(exTimeNs) : splits.presentEra();
             timeNs = Math.max(
                     timeNs, era == 0 ? 0 : splits.conversions().get(era - 1).effectiveNs());
             mark = era == splits.presentEra() ? mark : splits.price(era);
         }
         boolean isPriced = latest.origin() == Quote.Origin.CARRIED
-                ? isPricedBefore(id, entry.dividend().exTimeNs())
+                ? isPricedBefore(id, exTimeNs)
                 : latest.origin() == Quote.Origin.SEEN && latest.timeNs() != ListedInstrument.NEVER_TICKED;
-        if (state.instruments.get(id).terms().kind() == Kind.STOCK
-                && isPriced
-                && timeNs <= entry.dividend().exTimeNs()) {
-            set(id, mark - entry.dividend().amount(), timeNs);
+        if (state.instruments.get(id).terms().kind() == Kind.STOCK && isPriced && timeNs <= exTimeNs) {
+            set(id, mark - amount, timeNs);
         }
     }
 
@@ -116,7 +126,7 @@ public record ExMarks(Sections state, Consumer<Tick> ticks) {
                     quote.origin() == Quote.Origin.SEEN
                             && Ticks.mayBeLoweredFrom(
                                     splits.conversions().get(era - 1).effectiveNs(), quote.timeNs())
-                            && paidIn(id, splits, era) != 0
+                            && paidIn(id, splits, era).findAny().isPresent()
                             && quote.price() == derivedPrice(id, splits, era));
         }
         return derived;
@@ -134,14 +144,15 @@ public record ExMarks(Sections state, Consumer<Tick> ticks) {
 
     private long derivedPrice(int id, SplitHistory splits, int era) {
         return Math.max(
-                0, splits.conversions().get(era - 1).ratio().price(splits.price(era - 1)) - paidIn(id, splits, era));
+                0,
+                splits.conversions().get(era - 1).ratio().price(splits.price(era - 1))
+                        - paidIn(id, splits, era).sum());
     }
 
-    private long paidIn(int id, SplitHistory splits, int era) {
+    private LongStream paidIn(int id, SplitHistory splits, int era) {
         return state.dividends.paid(id).stream()
                 .filter(dividend -> splits.eraAt(dividend.exTimeNs()) == era)
-                .mapToLong(Dividend::amount)
-                .sum();
+                .mapToLong(Dividend::amount);
     }
 
     /** The last price of the shares of this time. */

@@ -44,7 +44,10 @@ public final class Arrivals implements Section {
     /** The upgrade that an instrument lived through. Nothing was noted of what arrived before, nor of its deliveries. */
     private static final int UNRECORDED_NS = 11;
 
-    private final LongRows rows = new LongRows(UNRECORDED_NS + 1);
+    /** The stated time of its latest change of symbol, or else when that arrived. */
+    private static final int RENAMED_NS = 12;
+
+    private final LongRows rows = new LongRows(RENAMED_NS + 1);
     private final Sections state;
     private long latestSettledNs;
 
@@ -128,6 +131,16 @@ public final class Arrivals implements Section {
     /** No {@link #settledNs} is later. It may be lower after a restore, so it can only save a search. */
     public long latestSettledNs() {
         return latestSettledNs;
+    }
+
+    public void renamed(int id, long statedNs) {
+        if (isInForce()) {
+            rows.set(id, RENAMED_NS, statedNs == 0 ? nowNs() : statedNs);
+        }
+    }
+
+    public long renamedNs(int id) {
+        return rows.get(id, RENAMED_NS);
     }
 
     public void merged(int survivor, long timeNs) {

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -22,12 +23,16 @@ import org.shortfall.ledger.snapshot.RecentKeys;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.Alias;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.DisputedAction;
 import org.shortfall.model.DisputedAction.Sort;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
@@ -54,6 +59,8 @@ public final class Disputes implements Section {
     /** So that a file which is loaded every day does not undo a confirmation. */
     public final RecentKeys raised = new RecentKeys();
 
+    public final NamelessActions nameless = new NamelessActions();
+
     private final Sections state;
 
     /** By instrument, the keys of the actions that its doubt waits for. */
@@ -68,8 +75,12 @@ public final class Disputes implements Section {
 
     /** Takes any input. A shard's verdict on a carried one is heard by nobody, so that counts too. */
     public Verdict around(Input input, Supplier<Verdict> take) {
-        int id = state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER) ? concerned(input) : Names.UNKNOWN;
+        if (!state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
+            return take.get();
+        }
+        int id = concerned(input);
         Verdict verdict = take.get();
+        followNames(input, verdict.outcome());
         if (id == Names.UNKNOWN) {
             return verdict;
         } else if (verdict.outcome() == Outcome.SAVED) {
@@ -91,6 +102,39 @@ public final class Disputes implements Section {
         return verdict;
     }
 
+    /** Nobody can be flagged for an action until its name means something. A new instrument has missed only what is still to come. */
+    private void followNames(Input input, Outcome outcome) {
+        long nowNs = state.calendar.bodyNs();
+        if (outcome == Outcome.SAVED) {
+            Stream<Input> named = switch (input) {
+                case SymbolChange it -> nameless.take(it.newSymbol(), nowNs);
+                case Alias it -> nameless.take(it.alias(), nowNs);
+                case Instrument _, InstrumentChange _ ->
+                    nameless.take(FirmOrder.instrumentOf(input).orElseThrow(), nowNs)
+                            .filter(action -> NamelessActions.timeOf(action) > nowNs);
+                default -> Stream.empty();
+            };
+            named.forEach(action -> {
+                int id = concerned(action);
+                if (id != Names.UNKNOWN && !isAllowedFor(action, id)) {
+                    raise(id, action, false);
+                }
+            });
+        } else if (outcome == Outcome.REFUSED && !state.propagation.isTaking()) {
+            String name = switch (input) {
+                case Split it -> it.instrument();
+                case Dividend it -> it.instrument();
+                case Expiry it -> it.instrument();
+                case SymbolChange it -> it.instrument();
+                default -> null;
+            };
+            if (name != null
+                    && !state.instruments.isListed(state.names.instruments().id(name))) {
+                nameless.add(name, input, nowNs);
+            }
+        }
+    }
+
     /** The instrument whose holders the input would change. It is unknown unless the input is an action that can apply to it. */
     private int concerned(Input input) {
         InstrumentNames names = state.names.instruments();
@@ -110,9 +154,10 @@ public final class Disputes implements Section {
                         ? Names.UNKNOWN
                         : ifOf(option, Kind::isOption);
             }
-            // Only a merger changes holdings.
+            // Only a merger changes holdings. A late one may name its buyer by a former symbol.
             case SymbolChange it
-            when names.symbol(it.newSymbol()).equals(it.newSymbol())
+            when (names.symbol(it.newSymbol()).equals(it.newSymbol())
+                            || names.id(it.newSymbol()) != names.id(it.instrument()))
                     && ifOf(names.id(it.newSymbol()), kind -> kind == Kind.STOCK) != Names.UNKNOWN ->
                 ifOf(names.id(it.instrument()), kind -> kind == Kind.STOCK);
             default -> Names.UNKNOWN;

@@ -85,7 +85,7 @@ public final class Splits {
         String refusal = withdrawn == null ? refusal(split, stock) : null;
         if (state.versions.has(RuleChange.STOCK_MERGERS)
                 && stock == state.names.instruments().id(sent.instrument())
-                && state.names.instruments().wasMergedAway(sent.instrument(), instruments::isListed)) {
+                && wasMergedAway(sent.instrument())) {
             refusal = "%1$s has been merged into %2$s, so this would split %2$s. If that is meant, name it"
                     .formatted(sent.instrument(), split.instrument());
         }
@@ -99,6 +99,13 @@ public final class Splits {
         boolean isUndated = split.isImmediate() && state.versions.has(RuleChange.EVERY_UNDATED_INPUT);
         schedule(isUndated ? split.asUndated() : split, stock);
         return Verdict.SAVED;
+    }
+
+    /** The first test misses a merger once either stock has had a change of symbol. */
+    private boolean wasMergedAway(String name) {
+        return state.names.instruments().wasMergedAway(name, instruments::isListed)
+                || (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
+                        && state.names.instruments().isOfBoughtStock(name));
     }
 
     private @Nullable Split withdrawnBy(Split split, List<Split> others) {
@@ -163,8 +170,7 @@ public final class Splits {
             reach(stock, split.isImmediate() ? earlier.effectiveNs() : 0);
             return Verdict.DUPLICATE;
         } else if (state.arrivals.hasMergedSince(stock, split.effectiveNs())
-                || (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)
-                        && state.names.instruments().wasMergedAway(sentName, instruments::isListed))) {
+                || (state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER) && wasMergedAway(sentName))) {
             return Verdict.refused(afterMerger(split));
         }
         int source = state.names.sources().intern(split.source());

@@ -229,7 +229,7 @@ public final class DatedPostings implements Section {
 
     /** The same for every account, from this time on. */
     Stream<Payment> paymentsSince(long timeNs) {
-        Stream<Payment> forgotten = forgottenUntilNs < timeNs ? Stream.empty() : oldPayments.since(timeNs);
+        Stream<Payment> forgotten = hasAllAfter(timeNs - 1) ? Stream.empty() : oldPayments.since(timeNs);
         return Stream.concat(payments(since(timeNs)), forgotten);
     }
 
@@ -274,6 +274,10 @@ public final class DatedPostings implements Section {
         byAccount.values().forEach(all -> all.removeIf(concerned));
         byAccount.values().removeIf(Deque::isEmpty);
         return latestNs;
+    }
+
+    boolean hasAllAfter(long timeNs) {
+        return forgottenUntilNs <= timeNs;
     }
 
     /** Those that are kept, and are dated at this time or later. */

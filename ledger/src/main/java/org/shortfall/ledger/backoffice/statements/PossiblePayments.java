@@ -93,8 +93,8 @@ public record PossiblePayments(Sections state, Effects effects) {
         int traded = amended.trade().instrument();
         Stream.of(traded, state.names.instruments().survivor(traded))
                 .distinct()
-                .forEach(payer -> state.dividends
-                        .paid(payer)
+                .forEach(payer -> state.dividends.paid(payer).stream()
+                        .filter(dividend -> state.dividends.stands(payer, dividend))
                         .forEach(dividend -> doubtIfChanged(amended, payments, payer, dividend.exTimeNs())));
     }
 

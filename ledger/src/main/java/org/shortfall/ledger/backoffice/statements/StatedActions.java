@@ -129,6 +129,7 @@ public record StatedActions(Sections state, Effects effects) {
                 family,
                 effectiveNs,
                 account -> isInTheEvening(effectiveNs, state.cutOffs.of(account).tradesNs()));
+        new StatedTrades(state).split(stock, family, effectiveNs);
         // A late split pays later dividends again, but not where a statement covers them.
         for (Dividend later : state.history.isKept() ? state.dividends.paid(stock) : List.<Dividend>of()) {
             long exTimeNs = later.exTimeNs();
@@ -224,6 +225,7 @@ public record StatedActions(Sections state, Effects effects) {
                         .sorted()
                 : Stream.of(instrument);
         payers.forEach(payer -> state.dividends.paid(payer).stream()
+                .filter(dividend -> state.dividends.stands(payer, dividend))
                 .map(dividend -> new Accrual(dividend.exTimeNs(), payer))
                 .filter(accrual -> accrual.exTimeNs() > fromNs && accrual.mayBeUnpaidAt(cutOffNs))
                 .forEach(accrual -> note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, accrual)));

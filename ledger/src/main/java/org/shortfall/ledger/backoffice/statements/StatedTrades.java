@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.statements;
 
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -84,16 +85,41 @@ public record StatedTrades(Sections state) {
 
     /** The same for any change to this holding. The comparison may have taken it for the trade of a bust that came since the cut-off. */
     void dismissing(int account, int instrument, long timeNs) {
-        long cutOffNs = state.cutOffs.of(account).tradesNs();
-        if (state.postings.of(account).anyMatch(each -> each instanceof Amended && each.isAfter(cutOffNs))) {
-            state.history.setAmended(account, state.postings.presentNs());
-        }
         state.history.hadUnbookedTrade(account);
         state.statedActions.dismissed(account, instrument, timeNs);
         if (state.history.of(account).amendedNs() != 0) {
             state.doubts.raise(
                     account,
                     StoredReason.of(Reason.Cause.BUST_AFTER_STATEMENT).withDetail(Wording.REBOOKED_IN_STATEMENT));
+        }
+    }
+
+    /** A late split passes over an account whose statement covers it, and so over what was amended since in the old shares. */
+    void split(int stock, BitSet family, long effectiveNs) {
+        if (!state.history.isKept() || !state.cutOffs.coversAny(effectiveNs)) {
+            return;
+        }
+        StoredReason doubt = StoredReason.of(Reason.Cause.BUST_AFTER_STATEMENT)
+                .withDetail(
+                        Wording.AMENDED_IN_OLD_SHARES, state.names.instruments().name(stock));
+        for (int account = 0; account < state.names.accounts().size(); account++) {
+            long cutOffNs = state.cutOffs.of(account).tradesNs();
+            if (cutOffNs < effectiveNs || !state.accounts.isDefined(account)) {
+                continue;
+            }
+            boolean mayBeForgotten =
+                    state.history.of(account).amendedNs() != 0 && !state.postings.hasAllAfter(cutOffNs);
+            if (mayBeForgotten
+                    || state.postings
+                            .of(account)
+                            .anyMatch(each -> each instanceof Amended(Traded trade, long amendedNs)
+                                    && amendedNs > cutOffNs
+                                    && trade.timeNs() < effectiveNs
+                                    && trade.millionths() != 0
+                                    && family.get(trade.instrument()))) {
+                state.history.setAmended(account, state.postings.presentNs());
+                state.doubts.raise(account, doubt);
+            }
         }
     }
 

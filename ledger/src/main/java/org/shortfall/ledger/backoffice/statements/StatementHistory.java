@@ -131,6 +131,7 @@ public final class StatementHistory {
             } else if (closed.tradesNs() != 0) {
                 accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null));
             }
+            noteAmendmentsAfter(account, closed.tradesNs());
         }
     }
 
@@ -175,6 +176,16 @@ public final class StatementHistory {
                         old.foreignNs,
                         checkedNs,
                         old.included));
+        noteAmendmentsAfter(account, cutOff.timeNs());
+    }
+
+    /** A comparison at this cut-off allows for them either way, so it may take a trade that has yet to come for one of theirs. */
+    private void noteAmendmentsAfter(int account, long cutOffNs) {
+        state.postings
+                .of(account)
+                .filter(each -> each instanceof DatedPostings.Amended && each.isAfter(cutOffNs))
+                .findFirst()
+                .ifPresent(latest -> setAmended(account, Math.max(latest.timeNs(), of(account).amendedNs)));
     }
 
     void booked(int account, StatementAdjustment adjustment) {
