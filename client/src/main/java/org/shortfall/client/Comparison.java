@@ -237,7 +237,7 @@ final class Comparison {
             heldBack |= amended.signum() != 0 || partlyAmended.contains(currency) || unpaid.mayExplainPartOf(change);
             unpaid.all().forEach(each -> paidDividends.add(each.accrual()));
         } else {
-            match.paid().forEach(each -> paidDividends.add(each.accrual()));
+            match.surelyPaid().forEach(each -> paidDividends.add(each.accrual()));
             change = match.rest();
         }
         boolean lacksDividends =

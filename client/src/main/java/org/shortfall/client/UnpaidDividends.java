@@ -4,6 +4,9 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.service.Inventory.Accrued;
@@ -24,7 +27,18 @@ record UnpaidDividends(List<Accrued> all) {
      * @param paid those that the statement includes
      * @param rest what is left to book, as the custodian rounded each of those
      */
-    record Match(List<Accrued> paid, BigDecimal rest) {}
+    record Match(List<Accrued> paid, BigDecimal rest) {
+        /** Two that cancel out leave the same balance whether they have been paid or not. */
+        List<Accrued> surelyPaid() {
+            Set<BigDecimal> opposites = paid.stream()
+                    .map(each -> each.amount().negate())
+                    .filter(amount -> amount.signum() != 0)
+                    .collect(Collectors.toCollection(TreeSet::new));
+            return paid.stream()
+                    .filter(each -> !opposites.contains(each.amount()))
+                    .toList();
+        }
+    }
 
     /**
      * Null unless the statement agrees once some of them, or none, are left out.

@@ -707,8 +707,8 @@ class ActionOrderTest {
     @ParameterizedTest
     @CsvSource({"sab, 47, 6000", "abs, 47, 6000", "asb, 47, 6000", "sarb, 48, 4000", "sabp, 48, 6000"})
     void aSplitGoesBeforeTheDividendsOfItsInstant(String steps, int mark, int cash) {
-        for (char step : steps.toCharArray()) {
-            switch (step) {
+        for (int step = 0; step < steps.length(); step++) {
+            switch (steps.charAt(step)) {
                 case 's' -> desk.send(split(1, 2, 1, 50, 100));
                 case 'a' -> desk.send(dividend(1, "X", "1", 50));
                 case 'b' -> desk.send(dividend(2, "X", "2", 50));
@@ -747,6 +747,19 @@ class ActionOrderTest {
 
         assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
         assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
+    }
+
+    @Test
+    void aFillThatCameBeforeItsSymbolIsBustedInTheSharesFromBeforeAMerger() {
+        Fill fill = new Fill("oms", 1, "C", "", "XN", 100, price("100"), 20 * SECOND);
+        desk.tick("Y", "125", 2);
+        desk.rig.apply(fill, new SymbolChange("X", "XN"), split(1, 4, 5, 50, 100), new SymbolChange("XN", "Y"));
+        restart(desk);
+
+        assertThat(desk.send(new FillBust("oms", 2, fill))).isEqualTo(SAVED);
+
+        assertThat(desk.quantity("C", "Y")).isZero();
+        assertThat(desk.cash("C")).isZero();
     }
 
     /** Each X becomes 0.8 Y at 50 s. */

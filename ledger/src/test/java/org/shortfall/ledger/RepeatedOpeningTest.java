@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
 import org.shortfall.model.UnknownTime;
 
@@ -59,6 +61,27 @@ class RepeatedOpeningTest {
         desk.send(UnknownTime.ofPositions("A"));
         IntStream.range(0, sentAgain).forEach(book -> desk.send(new OpeningPosition("A", "b" + book, "X", 1)));
         assertThat(flagsAnEarlierFill("")).isEqualTo(flagged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100, REFUSED", "001, 100, DUPLICATE", "1, 70, SAVED", "10, 100, SAVED"})
+    void aRowThatASpreadsheetMayHaveChangedIsRefused(String book, long quantity, Outcome outcome) {
+        open("");
+        for (String instrument : List.of("X", "undefined")) {
+            desk.send(new OpeningPosition("A", "001", instrument, 100));
+            desk.restart();
+
+            assertThat(desk.send(new OpeningPosition("A", book, instrument, quantity)))
+                    .isEqualTo(outcome);
+        }
+    }
+
+    @Test
+    void anotherAccountsBookIsNoCopy() {
+        open("");
+        desk.rig.apply(new Account("B", Method.RULES, BigDecimal.TEN), new OpeningPosition("B", "001", "X", 100));
+
+        assertThat(desk.send(new OpeningPosition("A", "1", "X", 100))).isEqualTo(Outcome.SAVED);
     }
 
     private void open(String files) {

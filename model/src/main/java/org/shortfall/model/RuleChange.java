@@ -58,6 +58,7 @@ public enum RuleChange {
     UNSURE_NODES_DATE_NOTHING(V5, "A batch from a node that is unsure of the time has that of its entry."),
     LOADS_FROM_SLOW_CLOCKS(V5, "A load that is dated before the account's last flags it too, once its positions come."),
     LOADS_END_APART(V5, "A load ends the flag of an earlier one only if it repeats that one's first position."),
+    OPENINGS_IN_LIKE_BOOKS(V5, "An opening position is refused if a book of much the same name has the same one."),
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
     ONE_CUT_OFF_FOR_AN_OPENING(
             V5, "An opening has one cut-off, adds nothing after a statement, and awaits its positions."),

@@ -15,6 +15,9 @@ public record Verdict(
     public static final Verdict SAVED = new Verdict(Outcome.SAVED, "");
     public static final Verdict DUPLICATE = new Verdict(Outcome.DUPLICATE, "");
     public static final Verdict CONFLICT = new Verdict(Outcome.CONFLICT, "");
+    public static final Verdict OPENED_IN_A_LIKE_BOOK = refused(
+            "the account has this very position in a book whose name differs only by its case or leading zeros, which a "
+                    + "spreadsheet may have changed. If both are real, give one of the books another name");
     public static final Verdict OPENED_OTHERWISE = new Verdict(
             Outcome.CONFLICT,
             "the holding was opened with another quantity, or already has fills: "

@@ -97,7 +97,12 @@ public final class Verdicts {
     /** Called by the account's worker, after the apply thread has finished with the body. */
     public void overruleOpening(int input, Outcome outcome) {
         if (outcome != Outcome.SAVED) {
-            set(input, outcome == Outcome.DUPLICATE ? Verdict.DUPLICATE : Verdict.OPENED_OTHERWISE, accounts[input]);
+            Verdict verdict = switch (outcome) {
+                case DUPLICATE -> Verdict.DUPLICATE;
+                case REFUSED -> Verdict.OPENED_IN_A_LIKE_BOOK;
+                default -> Verdict.OPENED_OTHERWISE;
+            };
+            set(input, verdict, accounts[input]);
         }
     }
 

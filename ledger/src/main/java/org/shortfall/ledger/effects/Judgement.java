@@ -1,5 +1,6 @@
 package org.shortfall.ledger.effects;
 
+import java.util.List;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Outcome;
 
@@ -30,16 +31,23 @@ public sealed interface Judgement extends Effect {
         }
     }
 
-    record AddIfFirst(LateOpening opening) implements Judgement {
+    /** If one of {@code likeBooks} opened with the same position, this may be its copy, and is refused. */
+    record AddIfFirst(LateOpening opening, List<Integer> likeBooks) implements Judgement {
         @Override
         public Outcome applyTo(Book target, int account) {
             Outcome outcome = opening.wasOpenedInFormerOwner(target, account)
                     ? Outcome.DUPLICATE
                     : target.judgeOpening(account, opening.book(), opening.instrument(), opening.millionths());
-            if (outcome == Outcome.SAVED) {
+            if (outcome == Outcome.SAVED && likeBooks.stream().anyMatch(book -> isOpenedIn(book, target, account))) {
+                return Outcome.REFUSED;
+            } else if (outcome == Outcome.SAVED) {
                 opening.add(target, account);
             }
             return outcome;
+        }
+
+        private boolean isOpenedIn(int book, Book target, int account) {
+            return target.judgeOpening(account, book, opening.instrument(), opening.millionths()) == Outcome.DUPLICATE;
         }
     }
 }

@@ -15,12 +15,14 @@ import org.shortfall.ledger.backoffice.statements.PossiblePayments;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.Invariants;
@@ -28,6 +30,7 @@ import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 
 /**
@@ -36,6 +39,7 @@ import org.shortfall.model.Trade;
  */
 public final class Bookings {
     private final NameTables names;
+    private final Versions versions;
     private final TagCounter progress;
     private final Accounts accounts;
     private final InstrumentTable instruments;
@@ -56,6 +60,7 @@ public final class Bookings {
 
     public Bookings(Sections state, Effects effects) {
         names = state.names;
+        versions = state.versions;
         progress = state.progress;
         accounts = state.accounts;
         instruments = state.instruments;
@@ -232,9 +237,18 @@ public final class Bookings {
         return names.instruments()
                 .everyMeaning(trade.instrument())
                 .filter(instrument -> isItsFingerprint.test(fingerprint(trade, instrument)))
-                .mapToObj(instrument -> inInstrument(trade, instrument))
+                .mapToObj(instrument -> inInstrument(trade, joined(trade, instrument)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** A trade that was saved under a name that then went to another stock has that one's shares, though it was bought later. */
+    private int joined(Trade trade, int saved) {
+        InstrumentNames all = names.instruments();
+        boolean wasJoined = !all.survives(saved)
+                && all.formerOwners.ofInstrument(saved, trade.timeNs()) == null
+                && all.survivor(all.id(trade)) == all.survivor(saved);
+        return wasJoined && versions.has(RuleChange.ACTIONS_IN_ANY_ORDER) ? all.id(trade) : saved;
     }
 
     /** See {@link Trades#instrumentAt}. */

@@ -37,11 +37,7 @@ public final class LookAlikes implements Section {
                 Comparator.comparing(Name::plain).thenComparing(Name::text);
 
         static Name of(String text) {
-            int start = 0;
-            while (start < text.length() - 1 && text.charAt(start) == '0') {
-                start++;
-            }
-            return new Name(text.substring(start).toUpperCase(Locale.ROOT), text);
+            return new Name(LookAlikes.plain(text), text);
         }
 
         @Override
@@ -65,6 +61,15 @@ public final class LookAlikes implements Section {
         state.versions.onActivation(
                 RuleChange.LOOK_ALIKES_FLAGGED,
                 () -> IntStream.range(0, state.names.accounts().size()).forEach(this::suspenseChanged));
+    }
+
+    /** Without its case and its leading zeros. */
+    public static String plain(String name) {
+        int start = 0;
+        while (start < name.length() - 1 && name.charAt(start) == '0') {
+            start++;
+        }
+        return name.substring(start).toUpperCase(Locale.ROOT);
     }
 
     /** Follows each change to what an account has in suspense. */

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -29,6 +30,7 @@ public final class Openings {
     private final Suspense suspense;
     private final Trades trades;
     private final SuspectFills suspectFills;
+    private final AlikeBooks alikeBooks;
     private final Effects effects;
 
     public Openings(Sections state, Effects effects) {
@@ -37,6 +39,7 @@ public final class Openings {
         names = state.names;
         suspense = state.suspense;
         trades = new Trades(state, effects);
+        alikeBooks = new AlikeBooks(names.books());
         suspectFills = new SuspectFills(state);
         state.versions.onActivation(
                 RuleChange.STRICT_OPENINGS, () -> effects.toHolders(new BookEffect.StrictOpenings()));
@@ -73,6 +76,9 @@ public final class Openings {
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(
                 account, instrument, Fingerprints.of(account, book, spelling, millionths, 0), latestActionNs);
+        List<Integer> likeBooks = millionths != 0 && state.versions.has(RuleChange.OPENINGS_IN_LIKE_BOOKS)
+                ? alikeBooks.othersLike(book)
+                : List.of();
         Need need = need(account, instrument);
         if (need != null || (isStrict() && suspense.holdsFor(account))) {
             OpeningPosition opening = new OpeningPosition(
@@ -82,7 +88,9 @@ public final class Openings {
                     new Quantity(millionths),
                     price);
             if (need != null) {
-                return suspend(opening, need);
+                boolean isCopy =
+                        suspense.like(opening) == null && likeBooks.stream().anyMatch(other -> waitsIn(other, opening));
+                return isCopy ? Verdict.OPENED_IN_A_LIKE_BOOK : suspend(opening, need);
             } else if (suspense.holdsTradeIn(opening)) {
                 effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
                 return Verdict.SAVED;
@@ -93,12 +101,14 @@ public final class Openings {
         compare(account, instrument, millionths, price);
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
+                || !likeBooks.isEmpty()
                 || !names.instruments().formerOwners.of(spelling).isEmpty()
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
             effects.judged(
                     account,
                     new Judgement.AddIfFirst(
-                            late(state.progress.position(), account, book, spelling, instrument, millionths, price)));
+                            late(state.progress.position(), account, book, spelling, instrument, millionths, price),
+                            likeBooks));
             opened(account, book, instrument);
         } else {
             effects.opening(account, book, instrument, millionths);
@@ -178,6 +188,16 @@ public final class Openings {
         return names.instruments().formerOwners.isEmpty() || cutOffNs(account) == 0
                 ? Long.MAX_VALUE
                 : cutOffNs(account);
+    }
+
+    private boolean waitsIn(int book, OpeningPosition opening) {
+        OpeningPosition there = new OpeningPosition(
+                opening.account(),
+                names.books().name(book),
+                opening.instrument(),
+                opening.exactQuantity(),
+                opening.price());
+        return there.equals(suspense.like(there));
     }
 
     private Verdict suspend(OpeningPosition opening, Need need) {

@@ -126,7 +126,10 @@ public record ExMarks(Sections state, Consumer<Tick> ticks) {
                     quote.origin() == Quote.Origin.SEEN
                             && Ticks.mayBeLoweredFrom(
                                     splits.conversions().get(era - 1).effectiveNs(), quote.timeNs())
-                            && paidIn(id, splits, era).findAny().isPresent()
+                            // A late split may have moved the era's dividends on, and put its price back.
+                            && (paidIn(id, splits, era).findAny().isPresent()
+                                    || quote.timeNs()
+                                            > splits.conversions().get(era - 1).effectiveNs())
                             && quote.price() == derivedPrice(id, splits, era));
         }
         return derived;
