@@ -258,6 +258,24 @@ class ForkFilesIT {
         awaitReady(CHILD);
     }
 
+    @Test
+    void aNodeThatComesLateTakesItsShardsStateAndNotItsParents() throws Exception {
+        reshardWhileStopped();
+        List<String> early = List.of("a1", "b1", "c1", "a2", "b2");
+        early.forEach(this::start);
+        awaitReady(early);
+        // As if the parent had been recovered from an older backup, and had forked again.
+        for (String parent : PARENT) {
+            Files.writeString(cluster.data(parent).resolve("fork/second-fork"), "a mark");
+        }
+
+        start("c2");
+
+        assertThat(cluster.data("c2").resolve("fill-index/second-fork")).doesNotExist();
+        awaitReady(CHILD);
+        assertThat(cluster.exported("c")).hasSize(ACCOUNTS);
+    }
+
     /** Returns the parent's position. */
     private long openAccounts(String prefix, int count) throws Exception {
         long before = status("a1").position();

@@ -47,7 +47,7 @@ final class ParentFetch {
 
     /**
      * Returns once the folder has it, however long the parent takes. If the shard is under way, the parent may have dropped
-     * its copy, and the node is left to rebuild from its peers.
+     * its copy or, after a recovery, made another, so the node is left to rebuild from its peers.
      */
     static void into(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         if (!cluster.config().slots().isNew(node.shard()) || !fetch(folder, cluster, node)) {
@@ -66,17 +66,17 @@ final class ParentFetch {
             ParentFetch fetch =
                     new ParentFetch(client, folder, cluster.config().slots().version());
             ParentFetch headStart = new ParentFetch(early, folder, ForkFiles.BEFORE_THE_FORK);
-            while (!fetch.fromAnyOfTwoThatAgree(sources)) {
+            while (cluster.config().members(node.shard()).stream()
+                    .noneMatch(peer -> !peer.equals(node) && ChildWatch.serves(client, peer))) {
+                if (fetch.fromAnyOfTwoThatAgree(sources)) {
+                    return true;
+                }
                 if (!fetch.wasAnswered) {
                     headStart.follow(sources.getFirst(), node);
                 }
-                if (cluster.config().members(node.shard()).stream()
-                        .anyMatch(peer -> !peer.equals(node) && ChildWatch.serves(client, peer))) {
-                    return false;
-                }
                 LockSupport.parkNanos(REST.toNanos());
             }
-            return true;
+            return false;
         }
     }
 

@@ -14,7 +14,9 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -50,18 +52,20 @@ final class CertificateAuthority {
     private final SecureRandom random = new SecureRandom();
     private final X500Name name;
     private final KeyPair keys;
+    private final Instant validFrom;
 
     CertificateAuthority(UUID clusterId) throws GeneralSecurityException {
-        this(clusterId, newKeys());
+        this(clusterId, newKeys(), Instant.now().minus(CLOCK_ALLOWANCE));
     }
 
-    private CertificateAuthority(UUID clusterId, KeyPair keys) {
+    private CertificateAuthority(UUID clusterId, KeyPair keys, Instant validFrom) {
+        this.validFrom = validFrom;
         name = new X500Name("CN=Shortfall cluster " + clusterId);
         this.keys = keys;
     }
 
     /** The authority that made the folder. What it signs now is trusted by holders of its old certificate, and back. */
-    static CertificateAuthority of(ClusterFolder folder) throws IOException, GeneralSecurityException {
+    static CertificateAuthority of(ClusterFolder folder, Instant now) throws IOException, GeneralSecurityException {
         JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
         X509CertificateHolder own = readPem(folder.caCertificate(), X509CertificateHolder.class);
         KeyPair keys = new KeyPair(
@@ -70,7 +74,25 @@ final class CertificateAuthority {
         if (!belongTogether(keys)) {
             throw new InvalidInputException(folder.caKey() + " is not the key of " + folder.caCertificate());
         }
-        return new CertificateAuthority(folder.config().id(), keys);
+        return new CertificateAuthority(folder.config().id(), keys, nextDate(folder, now));
+    }
+
+    /**
+     * Nodes know a replaced certificate by its date, so a new one is later than the folder's, whatever clock made those. One that is
+     * not valid yet has been shown to nobody.
+     */
+    private static Instant nextDate(ClusterFolder folder, Instant now) throws IOException {
+        List<Path> files = Stream.concat(
+                        Stream.of(folder.caCertificate()),
+                        folder.config().nodes().stream().map(folder::certificate))
+                .filter(Files::exists)
+                .toList();
+        Instant date = now.minus(CLOCK_ALLOWANCE);
+        for (Path file : files) {
+            Instant after = readPem(file, X509CertificateHolder.class).getNotBefore().toInstant().plusSeconds(1);
+            date = after.isAfter(date) && after.isBefore(now) ? after : date;
+        }
+        return date;
     }
 
     Credentials own() throws GeneralSecurityException, IOException {
@@ -99,13 +121,12 @@ final class CertificateAuthority {
 
     private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys)
             throws GeneralSecurityException, IOException {
-        Instant now = Instant.now();
         JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         name,
                         new BigInteger(127, random),
-                        Date.from(now.minus(CLOCK_ALLOWANCE)),
-                        Date.from(now.plus(LIFETIME)),
+                        Date.from(validFrom),
+                        Date.from(validFrom.plus(CLOCK_ALLOWANCE).plus(LIFETIME)),
                         subject,
                         subjectKeys.getPublic())
                 .addExtension(

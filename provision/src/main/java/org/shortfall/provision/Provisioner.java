@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterConfig;
@@ -42,7 +43,7 @@ public final class Provisioner {
         try {
             writeJvmOptions(folder, nodes);
             if (folder.config().tls()) {
-                issue(CertificateAuthority.of(folder), folder, nodes);
+                issue(CertificateAuthority.of(folder, Instant.now()), folder, nodes);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't write the new nodes' files", e);
@@ -65,11 +66,15 @@ public final class Provisioner {
 
     /** Gives each node a new key and certificate, for its present host, and the authority a new term on its old key. */
     public static void renewCertificates(ClusterFolder folder) {
+        renewCertificates(folder, Instant.now());
+    }
+
+    static void renewCertificates(ClusterFolder folder, Instant now) {
         if (!folder.config().tls()) {
             throw new InvalidInputException("this cluster is on loopback, and has no certificates");
         }
         try {
-            writeCertificates(folder, CertificateAuthority.of(folder));
+            writeCertificates(folder, CertificateAuthority.of(folder, now));
         } catch (IOException e) {
             throw new UncheckedIOException("can't renew the certificates", e);
         } catch (GeneralSecurityException e) {

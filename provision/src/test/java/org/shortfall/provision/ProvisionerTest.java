@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,6 +107,32 @@ class ProvisionerTest {
                 folder.caKey(),
                 Files.readAllBytes(folder.privateKey(folder.config().node("a1"))));
         assertThatThrownBy(() -> Provisioner.renewCertificates(folder)).hasMessageContaining("is not the key of");
+    }
+
+    @Test
+    void aRenewalIsDatedAfterCertificatesThatAFastClockMade() throws Exception {
+        ClusterFolder folder = Provisioner.create(temp.resolve("real"), read(TOPOLOGY));
+        Path a1 = folder.certificate(folder.config().node("a1"));
+        Provisioner.renewCertificates(folder, Instant.now().plus(Duration.ofHours(5)));
+        X509Certificate old = certificate(a1);
+
+        Provisioner.renewCertificates(folder);
+        Provisioner.addNodes(folder, List.of(folder.config().node("a1")));
+
+        certificate(a1).checkValidity();
+        assertThat(certificate(folder.caCertificate()).getNotBefore())
+                .isAfter(old.getNotBefore())
+                .isBeforeOrEqualTo(certificate(a1).getNotBefore());
+    }
+
+    @Test
+    void butNotAfterOnesThatAreNotYetValid() throws Exception {
+        ClusterFolder folder = Provisioner.create(temp.resolve("real"), read(TOPOLOGY));
+        Provisioner.renewCertificates(folder, Instant.now().plus(Duration.ofDays(365)));
+
+        Provisioner.renewCertificates(folder);
+
+        certificate(folder.certificate(folder.config().node("a1"))).checkValidity();
     }
 
     @ParameterizedTest

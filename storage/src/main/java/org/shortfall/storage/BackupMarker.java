@@ -21,7 +21,7 @@ final class BackupMarker {
     /** Release 0.4.0 wrote no marker. But its backups lack the lock's file, and the blank space after their journal's end. */
     static boolean isMissingFrom(Disk disk) {
         try {
-            if (!disk.isKnownToBeUnused() || HighWater.startsOf(disk) > 0 || disk.exists(NAME)) {
+            if (!disk.isKnownToBeUnused() || HighWater.wasStarted(disk) || disk.exists(NAME)) {
                 return false;
             }
             JournalReader.End end = Backup.endOfJournal(disk);
@@ -34,7 +34,7 @@ final class BackupMarker {
     /** For a folder that turns out to be a copy. */
     static void add(Disk disk) {
         if (!disk.exists(NAME)) {
-            if (HighWater.startsOf(disk) == 0 && !isUntraced(disk)) {
+            if (!HighWater.wasStarted(disk) && !isUntraced(disk)) {
                 disk.create(UNTRACED).close();
             }
             write(disk);

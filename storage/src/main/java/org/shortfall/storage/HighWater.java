@@ -3,9 +3,14 @@ package org.shortfall.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.Comparator;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +19,21 @@ import org.jspecify.annotations.Nullable;
  * The note follows each sync and is not synced itself: it may fall short, and is never ahead. A folder that has lost its note may be of any age.
  */
 final class HighWater implements AutoCloseable {
-    /** An empty file in the data folder, whose name counts its starts. A rename works on a full disk. */
-    private static final String STARTS = "starts-";
+    /**
+     * An empty file in the data folder, whose name has the random id of its latest start. While that is not yet in the note, the name
+     * has the one before too. A rename works on a full disk.
+     */
+    private static final Pattern STARTS = Pattern.compile("starts-([0-9]{1,18})(?:-([0-9]{1,18}))?");
 
+    private static final long NEVER_NOTED = 0;
+    private static final long MOST_ID = 999_999_999_999_999_999L;
     private static final int FIGURES_BYTES = 3 * Long.BYTES;
     private static final int NOTE_BYTES = FIGURES_BYTES + Integer.BYTES;
 
     /** A journal only grows while its node runs. A start may cut it, or begin another. */
-    record Mark(long starts, long segment, long place) implements Comparable<Mark> {
-        private static final Comparator<Mark> ORDER = Comparator.comparingLong(Mark::starts)
-                .thenComparingLong(Mark::segment)
-                .thenComparingLong(Mark::place);
-
-        @Override
-        public int compareTo(Mark other) {
-            return ORDER.compare(this, other);
+    private record Mark(long start, long segment, long place) {
+        boolean isPast(Journal.Start end) {
+            return segment != end.segment().number() ? segment > end.segment().number() : place > end.place();
         }
     }
 
@@ -40,14 +45,13 @@ final class HighWater implements AutoCloseable {
     private @Nullable DiskFile file;
     private @Nullable Mark found;
     private boolean isBlank;
-    private long starts;
+    private long start;
 
     HighWater(Disk data, Disk outside, FolderIdentity identity, Consumer<String> events) {
         this.data = data;
         this.outside = outside;
         this.owner = identity.toString().getBytes(UTF_8);
         this.events = events;
-        this.starts = startsOf(data);
         String name = identity.node() + ".high-water";
         try {
             DiskFile opened = outside.exists(name) ? outside.open(name) : outside.create(name);
@@ -62,41 +66,62 @@ final class HighWater implements AutoCloseable {
         }
     }
 
-    /** It is 0 for a folder that has not been started, or only by release 0.4.0 or earlier. */
-    static long startsOf(Disk data) {
-        return data.list().stream()
-                .filter(name -> name.matches(STARTS + "[0-9]{1,18}"))
-                .mapToLong(name -> Long.parseLong(name.substring(STARTS.length())))
-                .max()
-                .orElse(0);
+    /** Release 0.4.0 and earlier left no sign. */
+    static boolean wasStarted(Disk data) {
+        return startsFile(data).isPresent();
     }
 
-    /** Whether the node has been further than a journal that ends here, or may have been on another machine. */
+    private static Optional<Matcher> startsFile(Disk data) {
+        return data.list().stream().map(STARTS::matcher).filter(Matcher::matches).findAny();
+    }
+
+    /** The latest first. */
+    private List<Long> folderIds() {
+        return startsFile(data)
+                .map(name -> Stream.of(name.group(1), name.group(2))
+                        .filter(Objects::nonNull)
+                        .map(Long::valueOf)
+                        .toList())
+                .orElse(List.of(NEVER_NOTED));
+    }
+
+    /** Whether the node has been further than a journal that ends here, or may have been, in another folder or on another machine. */
     boolean mayBePast(Journal.Start end) {
         return found == null
-                ? isBlank && starts > 0
-                : found.compareTo(new Mark(starts, end.segment().number(), end.place())) > 0;
+                ? isBlank && folderIds().getFirst() != NEVER_NOTED
+                : !folderIds().contains(found.start) || found.isPast(end);
     }
 
-    /** Counts this start. Whatever {@link #mayBePast} showed must be on record by now. */
+    /**
+     * Gives this start an id, in steps after each of which the folder has the note's. Whatever {@link #mayBePast} showed must be on
+     * record by now.
+     */
     void begin() {
-        if (isBlank) {
-            makeFirstNoteDurable();
-        }
-        long next =
-                Math.max(starts, Optional.ofNullable(found).map(Mark::starts).orElse(0L)) + 1;
-        if (starts == 0) {
-            data.create(STARTS + next).close();
+        if (found != null && folderIds().contains(found.start)) {
+            start = found.start;
         } else {
-            data.rename(STARTS + starts, STARTS + next);
+            noteDurably(folderIds().getFirst());
         }
-        data.syncFolder();
-        starts = next;
-        onSynced(0, 0);
+        if (file != null) {
+            long next = new SecureRandom().nextLong(1, MOST_ID);
+            nameStartsFile(next + "-" + start);
+            noteDurably(next);
+        }
+        if (file != null || !wasStarted(data)) {
+            nameStartsFile(Long.toString(start));
+        }
     }
 
-    /** Or a power cut could leave a folder that has been started with no note. */
-    private void makeFirstNoteDurable() {
+    private void nameStartsFile(String ids) {
+        startsFile(data)
+                .ifPresentOrElse(
+                        name -> data.rename(name.group(), "starts-" + ids),
+                        () -> data.create("starts-" + ids).close());
+        data.syncFolder();
+    }
+
+    private void noteDurably(long id) {
+        start = id;
         onSynced(0, 0);
         if (file != null) {
             try {
@@ -110,7 +135,7 @@ final class HighWater implements AutoCloseable {
 
     void onSynced(long segment, long place) {
         if (file != null) {
-            note.clear().putLong(starts).putLong(segment).putLong(place);
+            note.clear().putLong(start).putLong(segment).putLong(place);
             try {
                 file.write(0, note.putInt(checksum()).flip());
             } catch (StorageException e) {

@@ -1,6 +1,8 @@
 package org.shortfall.storage;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.storage.TestNode.SMALL;
 
 import java.io.IOException;
@@ -82,6 +84,7 @@ class OldCopyTest {
         copyFiles(machine, newMachine);
         Files.delete(copy.resolve("lock"));
         assertThat(run(copy, newMachine, 3)).isEqualTo(Condition.CLEAN);
+        Files.copy(newMachine.resolve("a1.high-water"), machine.resolve("a1.high-water"), REPLACE_EXISTING);
         assertThat(run(copy, machine, 3)).isEqualTo(Condition.CLEAN);
     }
 
@@ -105,8 +108,41 @@ class OldCopyTest {
         requireDamagedUntilRecorded(newMachine, false);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void andOnAMachineWhereTheNodeHasBegunAgainWithAnEmptyFolder(int startsBefore, @TempDir Path empty)
+            throws IOException {
+        for (int start = 0; start < startsBefore; start++) {
+            run(data, machine, 3);
+        }
+        copyFiles(data, copy);
+        run(empty, newMachine, 1);
+        requireDamagedUntilRecorded(newMachine, false);
+    }
+
     @Test
-    void soItIsIfItsFirstStartThereWasCutShort() throws IOException {
+    void aPowerCutAtAnyStepOfAStartLeavesTheFolderSound() {
+        for (int startsBefore = 0; startsBefore < 2; startsBefore++) {
+            for (int steps = 0; steps < 60; steps++) {
+                SimulatedDisk disk = new SimulatedDisk(steps);
+                DataFolder.initialise(disk.subfolder("data"), TestNode.IDENTITY);
+                for (int start = 0; start < startsBefore; start++) {
+                    try (TestNode node = new TestNode(disk.subfolder("data"), SMALL, disk)) {
+                        node.write(3);
+                    }
+                }
+                disk.crashAfter(steps);
+                var _ = catchThrowable(() -> new TestNode(disk.subfolder("data"), SMALL, disk));
+                disk.losePower();
+                try (TestNode node = new TestNode(disk.subfolder("data"), SMALL, disk)) {
+                    assertThat(node.recovery.condition()).as("step %d", steps).isNotEqualTo(Condition.DAMAGED);
+                }
+            }
+        }
+    }
+
+    @Test
+    void anOldCopyIsKnownIfItsFirstStartThereWasCutShort() throws IOException {
         run(data, machine, 3);
         copyFiles(data, copy);
         try (DataFolder folder = DataFolder.open(FileDisk.open(copy), TestNode.IDENTITY, SMALL, _ -> {})) {
