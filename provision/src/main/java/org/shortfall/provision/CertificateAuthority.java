@@ -89,7 +89,10 @@ final class CertificateAuthority {
                 .toList();
         Instant date = now.minus(CLOCK_ALLOWANCE);
         for (Path file : files) {
-            Instant after = readPem(file, X509CertificateHolder.class).getNotBefore().toInstant().plusSeconds(1);
+            Instant after = readPem(file, X509CertificateHolder.class)
+                    .getNotBefore()
+                    .toInstant()
+                    .plusSeconds(1);
             date = after.isAfter(date) && after.isBefore(now) ? after : date;
         }
         return date;

@@ -72,7 +72,10 @@ final class HighWater implements AutoCloseable {
     }
 
     private static Optional<Matcher> startsFile(Disk data) {
-        return data.list().stream().map(STARTS::matcher).filter(Matcher::matches).findAny();
+        return data.list().stream()
+                .map(STARTS::matcher)
+                .filter(Matcher::matches)
+                .findAny();
     }
 
     /** The latest first. */
