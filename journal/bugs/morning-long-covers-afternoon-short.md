@@ -6,4 +6,4 @@
 - **Fix:** Once an index has a morning's option, a new one of that day must say when it settles, unless their OSI roots differ.
 - **Test:** `UnclearTermsTest.besideAMorningsIndexOptionAnotherOfItsDaySaysWhenItSettles`.
 - **What was rejected:** Taking an unstated long for the morning's and an unstated short for the afternoon's would break up every plain spread.
-- **Left:** If no option of that day states it, or the others were defined first, the cluster has no sign that they differ.
+- **Left:** If no option of that day states it, only [their names](two-roots-settle-alike.md) can show that they differ.

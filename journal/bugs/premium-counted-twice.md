@@ -1,11 +1,9 @@
-# An opening counts the premium of a futures-style option twice
-
-This is open.
+# An opening counted the premium of a futures-style option twice
 
 - **Found by:** a reader of the project's own records (a model).
-- **How it shows:** A statement's cash of 50,000 is the whole equity, and the answer is 70,000 with no flag.
+- **How it showed:** A statement's cash of 50,000 was the whole equity, and the answer was 70,000 with no flag.
 - **Cause:** Such an option's value is settled in cash each day. No term says which options are so. Fills are right either way.
-- **Tried:** I flagged each account that opens with an option on a future, until that was dismissed. The script passed. But the benchmark's book has such options, which pay their premium, and all eight
-  cases of `BenchTest` failed on the new flag. So I took it out.
-- **Why no flag can do:** That book's rows are the same as those of a book of futures-style options, with another right answer. Only a new term and a rule for it can tell them apart.
-- **Test:** `UnclearTermsTest.anOpeningInAnOptionOnAFutureIsDoubted` is expected to fail, and `faults/prices/premium_counted_twice.py` shows it.
+- **Fix:** An account that opens with options on a future is flagged `opened_premium` until that future is confirmed. Loading the same positions again raises nothing.
+- **Tests:** `UnclearTermsTest`: `anOpeningInAnOptionOnAFutureIsDoubted` and `thatEndsWithAConfirmationAndFlagsOnlyThoseWhoOpened`.
+- **First try:** A doubt on each account, until it was dismissed. The benchmark's book has thousands of such accounts, whose options pay their premium, so I took it out. One confirmation for each future ends them all.
+- **Cost:** A book with options on futures has one more step when it is taken over, and the benchmark's loader takes it. Snapshots have one more part.

@@ -12,5 +12,8 @@
 - **Wrong guesses:** I first stopped vouching as soon as the site asked. A true correction then left its holders stale for a quarter of a second. I also thought of taking a tick that is dated a nanosecond late
   for the proof of a correction, but a dividend dates prices so too.
 - **Cost:** One comparison for each mark of an epoch, and a map entry for an instrument whose marks share a time. As with any dropped symbol, the flag comes up to 175 ms late while a site is dark.
-- **What is left:** A copy loses a correction with no gap in its numbers, which is a false watermark. Every site that had it is down, and no running replica saw the misprint in an epoch.
-  What remains is a journal with 90 and an image with 100, as after a true correction to 100 while the nodes were down, which must stand. `CorrectionsTest.aCorrectionWithinOneEpochOutlastsTheOnlySiteThatHadIt` is expected to fail.
+- **With no witness:** A copy loses a correction with no gap in its numbers, every site that had it is down or has restarted, and no running replica saw the misprint in an epoch.
+  What remains is a journal with 90 and an image with 100, as after a true correction to 100 while the nodes were down. So 100 applies, and a copy that has not seen the feed replace 90 does not vouch for it until the next tick.
+  A price that a dividend has lowered looks the same to the desk, on an ordinary morning, so the ledger now tells it of those.
+  The tests are `aCorrectionWithinOneEpochOutlastsTheOnlySiteThatHadIt`, `anImageThatNoRunningSiteCanJudgeIsStaleUntilTheNextTick` and `anImageOfAPriceThatADividendHasLoweredIsFresh`.
+  The cost is that a true correction which only an image brings is stale too. The doubt is not journaled, so a second restart of that site ends it.

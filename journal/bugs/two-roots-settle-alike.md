@@ -6,4 +6,6 @@
 - **Fix:** Two roots on one index and day are refused unless one settles in the morning, or both state their time.
 - **Test:** `UnclearTermsTest.twoRootsOfOneDayOnAnIndexSayWhenTheySettle`.
 - **Cost:** Such files need the column.
-- **Left:** Names with no roots look just like two strikes of one series, which is every day's file. `soDoOptionsWhoseNamesHaveNoRoots` is expected to fail.
+- **Names with no roots:** The rule now covers two calls or two puts of a third Friday whose names begin with different words or with none, or whose strikes are the same. It also covers a morning's option that comes after one which said nothing.
+  `soDoOptionsWhoseNamesHaveNoRoots` and `namesShowWhetherAnIndexsOptionsAreOfOneSeries` show that.
+- **Left:** Names that begin alike, with different strikes, are just what one series sends, as in the Java client's own example. To refuse those would stop every such file. `soDoSerialNumbersAfterOneWord` is expected to fail.

@@ -29,6 +29,9 @@ public interface LedgerListener {
     /** The instruments that their own feeds do not name, and those that are settled. It comes before the epoch that changed them. */
     default void unmentioned(BitSet instruments, BitSet settled) {}
 
+    /** The instrument's prices from before this time are lowered by a dividend. */
+    default void wentEx(int instrument, long exTimeNs) {}
+
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}
 

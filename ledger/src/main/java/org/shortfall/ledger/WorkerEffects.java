@@ -233,6 +233,11 @@ final class WorkerEffects implements Effects {
         listener.unmentioned(instruments, settled);
     }
 
+    @Override
+    public void wentEx(int instrument, long exTimeNs) {
+        listener.wentEx(instrument, exTimeNs);
+    }
+
     private void add(int account, Effect effect) {
         inboxOf(account).toAccount(input(), account, effect);
     }

@@ -16,6 +16,7 @@ import static org.shortfall.model.Reason.Cause.BUST_AFTER_STATEMENT;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
+import java.time.LocalDate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Delivery;
@@ -30,6 +31,7 @@ import org.shortfall.protocol.Activation;
 /** Version 4 kept no record of deliveries, or of when terms came. An input that may need one flags the accounts. */
 class AcrossTheUpgradeTest {
     private static final String LISTED = osi("X", "80");
+    private static final LocalDate EXPIRY = LocalDate.of(2027, 3, 19);
     private static final long DAY_S = 86_400;
     private static final Fill PURCHASE = purchase(1, "A", "C");
     private static final Fill UNEXERCISED = purchase(2, "B", LISTED);
@@ -37,8 +39,8 @@ class AcrossTheUpgradeTest {
     private final Desk desk = new Desk(
             Version.V4,
             stock("X", 120),
-            call("C", "90", "30"),
-            call(LISTED, "80", "40"),
+            call("C", "90", "30").withExpiry(EXPIRY),
+            call(LISTED, "80", "40").withExpiry(EXPIRY),
             account("A", 0),
             account("B", 0));
 
@@ -78,7 +80,7 @@ class AcrossTheUpgradeTest {
 
     @Test
     void aSplitSoonAfterFlagsAStrikeThatNoSymbolBearsOut() {
-        save(call("C", "45", "30"));
+        save(call("C", "45", "30").withExpiry(EXPIRY));
         upgrade();
         splitOnTime(DAY_S);
 

@@ -94,6 +94,7 @@ class FuturesScanTest {
                 "OIL kind=future price=10 multiplier=1000 contract_margin=7500",
                 "PUT kind=put underlying=OIL strike=10 price=2");
         String account = market.open("rules", "PUT=-1");
+        market.confirmPremiums("OIL");
         assertThat(market.requirement(account)).isCloseTo(6_765.01, within(0.011));
 
         market.define("OIL max_move=10");

@@ -109,6 +109,33 @@ class ManualPricesTest {
         assertThat(staleReasons()).isNotEmpty();
     }
 
+    @Test
+    void aPriceThatFastClocksDatedGivesWayToTheNext() {
+        market.waitHours(1);
+        market.tick("X=101");
+        market.waitHours(-1);
+        ContractDesk.restart(market.desk);
+        assertThat(market.desk.rig.read(holder).staleReasons())
+                .map(Reason::cause)
+                .containsExactly(Reason.Cause.FUTURE_PRICE);
+
+        market.tick("X=70");
+
+        assertThat(market.desk.equity(holder)).isEqualByComparingTo("700");
+        assertThat(staleReasons()).isEmpty();
+    }
+
+    @Test
+    void oneThatSlowClocksFellBehindKeepsItsDate() {
+        market.tick("X=101");
+        market.waitHours(-1);
+        market.waitHours(1);
+
+        assertThat(staleReasons()).isEmpty();
+        market.desk.tick("X", "70", market.nowS - 60);
+        assertThat(market.desk.equity(holder)).isEqualByComparingTo("1010");
+    }
+
     private List<String> notes(String account) {
         return market.desk.rig.read(account).notes().stream()
                 .map(Reason::message)

@@ -171,7 +171,7 @@ class MarginTermsTest {
 
     @Test
     void aLongThatSettlesInTheMorningDoesNotCoverAShortThatLastsToTheClose() {
-        String call = " kind=call price=100 underlying=SPX strike=5000 expiry=2099-03-20";
+        String call = " kind=call price=100 underlying=SPX strike=5000 expiry=2099-03-20 settles=pm";
         hold("MORNING" + call, 1);
         hold("EVENING" + call, -1);
 

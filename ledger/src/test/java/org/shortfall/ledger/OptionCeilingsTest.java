@@ -46,6 +46,9 @@ class OptionCeilingsTest {
     void aMarkOrAFillIsSuspectJustAboveTheCeiling(String underlying, String option, String ceiling) {
         market = new PortfolioDesk("X " + underlying, "OPT price=" + ceiling + " underlying=X " + option);
         String holder = market.open("rules", "OPT=-1");
+        if (underlying.startsWith(OIL)) {
+            market.confirmPremiums("X");
+        }
         quote(ceiling);
         market.desk.fill("A", "OPT", 1, ceiling, market.nowS);
         assertThat(causes(holder)).isEmpty();

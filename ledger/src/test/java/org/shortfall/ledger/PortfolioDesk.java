@@ -14,6 +14,7 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
 
@@ -66,6 +67,11 @@ final class PortfolioDesk {
                     desk.listing(parts[0]).terms().kind().isOption() ? row : row + " price=" + price));
         }
         return account;
+    }
+
+    /** Follows an opening in options on this future. */
+    void confirmPremiums(String future) {
+        save(new PriceConfirmation(future, "kim", "premiums are paid", nowS * Desk.SECOND));
     }
 
     /** Each is written {@code INSTRUMENT=PRICE}. */

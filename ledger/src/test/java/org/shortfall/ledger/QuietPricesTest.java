@@ -22,13 +22,16 @@ class QuietPricesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"epoch", "file", "override", "feed"})
-    void aStockIsStaleAfterTwoWeeksWithNoTick(String cure) {
+    void aStockIsDoubtedAfterTwoWeeksWithNoTick(String cure) {
         name(0);
         market.waitHours(14 * 24);
-        assertThat(staleCauses()).isEmpty();
+        assertThat(causes()).isEmpty();
         market.waitHours(24);
         market.desk.restart();
-        assertThat(staleCauses()).containsExactly(Reason.Cause.QUIET_PRICE);
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
+        assertThat(market.desk.rig.read(holder).staleReasons())
+                .as("a quiet instrument on a live feed is fresh")
+                .isEmpty();
 
         switch (cure) {
             case "epoch" -> name(0);
@@ -36,24 +39,24 @@ class QuietPricesTest {
             case "override" -> market.save(new PriceOverride("X", price("90"), "kim", "halted", market.nowS * SECOND));
             default -> market.define("X feed=manual");
         }
-        assertThat(staleCauses()).doesNotContain(Reason.Cause.QUIET_PRICE);
+        assertThat(causes()).doesNotContain(Reason.Cause.QUIET_PRICE);
     }
 
     @Test
-    void anImageWithATickOfAMonthAgoIsStaleAtOnce() {
+    void anImageWithATickOfAMonthAgoIsDoubtedAtOnce() {
         name(30);
-        assertThat(staleCauses()).containsExactly(Reason.Cause.QUIET_PRICE);
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
     }
 
     @Test
     @ExpectedToFail(
-            value = "a dropped bond or option stays fresh while its publisher names it",
+            value = "a dropped bond or option is not doubted while its publisher names it",
             withExceptions = AssertionError.class)
     void soIsOneOfABond() {
         market = new PortfolioDesk("X kind=bond price=100 multiplier=0.01");
         holder = market.open("rules", "X=10");
         name(30);
-        assertThat(staleCauses()).isNotEmpty();
+        assertThat(causes()).isNotEmpty();
     }
 
     private void name(long tickedDaysAgo) {
@@ -65,9 +68,7 @@ class QuietPricesTest {
                 new Epoch(nowNs, 0, 0, Epoch.KEEP_DATES, marks, List.of(), List.of(new Mentions("main", List.of(0)))));
     }
 
-    private List<Reason.Cause> staleCauses() {
-        return market.desk.rig.read(holder).staleReasons().stream()
-                .map(Reason::cause)
-                .toList();
+    private List<Reason.Cause> causes() {
+        return ContractDesk.doubts(market.desk, holder);
     }
 }

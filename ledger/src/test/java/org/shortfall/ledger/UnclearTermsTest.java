@@ -12,8 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;
 
 /** Terms that are sound by themselves, and doubtful beside those that the shard has. */
@@ -57,9 +59,6 @@ class UnclearTermsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "index options with no OSI symbols that say nothing are all taken to settle in the afternoon",
-            withExceptions = AssertionError.class)
     void soDoOptionsWhoseNamesHaveNoRoots() {
         desk.send(terms("DJX kind=index price=400"));
         desk.send(terms("MONTHLY kind=call price=5 underlying=DJX strike=410 expiry=2027-03-19"));
@@ -69,9 +68,6 @@ class UnclearTermsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an opening in an option that is margined like a future counts its premium twice",
-            withExceptions = AssertionError.class)
     void anOpeningInAnOptionOnAFutureIsDoubted() {
         desk.send(terms("OIL kind=future price=70 multiplier=1000 contract_margin=5000"));
         desk.send(terms("OILC kind=call price=2 underlying=OIL strike=70 expiry=2040-01-20"));
@@ -81,11 +77,78 @@ class UnclearTermsTest {
     }
 
     @Test
+    void thatEndsWithAConfirmationAndFlagsOnlyThoseWhoOpened() {
+        Input opening = new OpeningPosition("A", "", "OILC", 10);
+        desk.rig.apply(opening, account("B", 0), account("C", 0));
+        desk.send(terms("OIL kind=future price=70 multiplier=1000 contract_margin=5000"));
+        desk.send(terms("OILC kind=call price=2 underlying=OIL strike=70 expiry=2040-01-20"));
+        desk.fill("B", "OILC", 10, "2", 1);
+        restart(desk);
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.OPENED_PREMIUM);
+        assertThat(doubts(desk, "B")).isEmpty();
+
+        desk.send(new PriceConfirmation("OIL", "kim", "premiums are paid", Desk.SECOND));
+        restart(desk);
+        desk.send(opening);
+        desk.send(new OpeningPosition("C", "", "OILC", 1));
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(doubts(desk, "C")).containsExactly(Reason.Cause.OPENED_PREMIUM);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DJX-C410, DJX-C400 strike=400, 19, SAVED",
+        "DJX-C410, DJXW-C400 strike=400, 19, REFUSED",
+        "DJX-C410, DJXW-C400 strike=400, 18, REFUSED",
+        "DJX-C410, DJXW-C400 strike=400, 26, SAVED",
+        "DJX-C410, DJXW-C400 strike=400 settles=am, 19, REFUSED",
+        "DJX-C410 settles=am, DJXW-C400 strike=400 settles=pm, 19, SAVED",
+        "DJX-C410, DJX-C410-W strike=410, 19, REFUSED",
+        "710045, 710046 strike=400, 19, REFUSED"
+    })
+    void namesShowWhetherAnIndexsOptionsAreOfOneSeries(String first, String second, int day, Outcome outcome) {
+        String more = " kind=call price=5 underlying=DJX expiry=2027-03-" + day;
+        desk.send(terms("DJX kind=index price=400"));
+        desk.send(terms(first + " strike=410" + more));
+
+        assertThat(desk.send(terms(second + more))).isEqualTo(outcome);
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "an option with no expiry and no OSI symbol never expires",
+            value = "index options of two series whose names begin alike are all taken to settle in the afternoon",
             withExceptions = AssertionError.class)
+    void soDoSerialNumbersAfterOneWord() {
+        desk.send(terms("DJX kind=index price=400"));
+        desk.send(terms("OPT1 kind=call price=5 underlying=DJX strike=410 expiry=2027-03-19"));
+
+        assertThat(desk.send(terms("OPT2 kind=call price=5 underlying=DJX strike=400 expiry=2027-03-19")))
+                .isEqualTo(REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manual", "main"})
+    void anOptionWithNoExpiryIsLiveOnlyOnTheDayOfItsPrice(String feed) {
+        PortfolioDesk market =
+                new PortfolioDesk("X kind=stock price=50", "XC kind=call price=2 underlying=X strike=50 feed=" + feed);
+        String holder = market.open("rules", "XC=10");
+        market.tick("XC=2.1");
+        assertThat(doubts(market.desk, holder)).isEmpty();
+
+        market.waitHours(24);
+        restart(market.desk);
+        assertThat(doubts(market.desk, holder)).containsExactly(Reason.Cause.NO_EXPIRY);
+        market.tick("XC=2.2");
+        assertThat(doubts(market.desk, holder)).isEmpty();
+
+        market.waitHours(24);
+        market.define("XC expiry=2040-01-20");
+        assertThat(doubts(market.desk, holder)).isEmpty();
+    }
+
+    @Test
     void anOptionNeedsAnExpiry() {
-        Outcome outcome = desk.send(terms("XC kind=call price=2 underlying=X strike=50"));
+        Outcome outcome = desk.send(terms("XC kind=call price=2 underlying=X strike=50 feed=manual"));
         desk.send(new OpeningPosition("A", "", "XC", 10));
 
         assertThat(outcome == REFUSED || !doubts(desk, "A").isEmpty()).isTrue();

@@ -142,7 +142,16 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "a contract that it held was in doubt when it was forgotten: reconcile a later statement"),
-        QUIET_PRICE(Flag.STALE, false, "its feed has not priced it for two weeks, and may have dropped it"),
+        QUIET_PRICE(Flag.INCOMPLETE, false, "its feed has not priced it for two weeks, and may have dropped it"),
+        FUTURE_PRICE(Flag.STALE, false, "the clocks have gone back behind the date of its price: load the price again"),
+        NO_EXPIRY(
+                Flag.INCOMPLETE,
+                false,
+                "the option has no expiry and no price of today, so it may have ended: state its expiry"),
+        OPENED_PREMIUM(
+                Flag.INCOMPLETE,
+                false,
+                "the account opened with options on this future: if they are margined like futures, take their premium out of its cash; then confirm the future"),
         OLD_TERMS(
                 Flag.INCOMPLETE,
                 true,
@@ -182,7 +191,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether an instrument's doubt of this cause flags only the accounts that are tied to it, and not its holders. */
         public boolean isOfTiedOnly() {
-            return this == ESTIMATED_FRACTION || this == UNSURE_MERGER;
+            return this == ESTIMATED_FRACTION || this == UNSURE_MERGER || this == OPENED_PREMIUM;
         }
 
         /** Whether accounts can be tied to an instrument's doubt of this cause, which then flags them whatever they hold. */

@@ -96,7 +96,13 @@ public enum RuleChange {
     OPTIONS_PRICED_AT_THE_MARKS(V5, "An option is priced at each epoch's marks, and no longer within bands."),
     ONE_GATE_FOR_MARKS(V5, "Every mark is judged and dated, whichever input set it."),
     HAND_PRICES_ARE_DATED(V5, "An answer gives the date of each price by hand that is over five minutes old."),
-    QUIET_PRICES_AGE(V5, "A price that its feed names for two weeks with no tick turns stale."),
+    QUIET_PRICES_AGE(
+            V5,
+            "A price that its feed names for two weeks with no tick is doubted, and so is an option with no expiry and no price of today."),
+    PRICES_AHEAD_GIVE_WAY(
+            V5, "A price by hand that the journal's time goes back behind is stale, and the next replaces it."),
+    OPENED_PREMIUMS_ARE_CONFIRMED(
+            V5, "An account that opens with options on a future is flagged until that is confirmed."),
     TWO_WEEKDAYS_BY_HAND(V5, "A price that is set by hand turns stale after two weekdays, and no longer four days."),
 
     // Terms.

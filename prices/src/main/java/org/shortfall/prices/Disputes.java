@@ -12,6 +12,7 @@ import org.shortfall.protocol.Marks;
  * A site that has missed ticks may get another price than the journal's for the same time. That is a later correction,
  * or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
  * If one objects, the feed may still have gone back to that price, so only a copy that agrees with the journal vouches for it.
+ * If none does, the one that knew may be down or have restarted. So a copy does not vouch for a correction that it has not seen being made.
  * journal/bugs/first-image-undoes-correction.md has the reasons.
  */
 final class Disputes {
@@ -20,8 +21,11 @@ final class Disputes {
     /** A peer that has not answered in this time is taken to be dark. */
     private static final long PATIENCE_NS = 6 * BETWEEN_ASKINGS_NS;
 
-    /** @param outdated the instruments whose ticks some site takes for old */
-    record Dispute(Disputed question, long sinceNs, BitSet unheard, BitSet outdated) {}
+    /**
+     * @param outdated the instruments whose ticks some site takes for old
+     * @param unseen those where this copy did not see the feed replace the journal's price
+     */
+    record Dispute(Disputed question, long sinceNs, BitSet unheard, BitSet outdated, BitSet unseen) {}
 
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
@@ -39,11 +43,11 @@ final class Disputes {
     }
 
     /** @param outdated those that this site takes for old itself */
-    void raise(String feed, Marks ticks, BitSet outdated, long nowNs) {
+    void raise(String feed, Marks ticks, BitSet outdated, BitSet unseen, long nowNs) {
         BitSet peers = new BitSet();
         peers.set(0, options.members());
         peers.clear(options.self());
-        open.add(new Dispute(new Disputed(nextNumber++, feed, ticks), nowNs, peers, outdated));
+        open.add(new Dispute(new Disputed(nextNumber++, feed, ticks), nowNs, peers, outdated, unseen));
         mentions.contest(feed, outdated);
         ask(open.getLast(), nowNs);
     }

@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,9 @@ final class FeedIntake {
     private final MessageParts unfinished = new MessageParts();
     private final HeldTicks held = new HeldTicks();
     private final Disputes disputes;
+
+    /** By instrument, the ex time of its latest dividend. The journal has another price for any earlier tick. */
+    final Map<Integer, Long> exTimesNs = new HashMap<>();
 
     FeedIntake(
             FeedInstruments catalogue,
@@ -153,6 +157,7 @@ final class FeedIntake {
         boolean isLatest = message.conflated() || message.image();
         boolean mayCorrectTheJournal = !isBehindTheJournal(message);
         Map<Integer, Integer> disputedRows = new TreeMap<>();
+        BitSet unseen = new BitSet();
         long[] timesNs = new long[ticks.size()];
         for (int row = 0; row < timesNs.length; row++) {
             int id = catalogue.idOf(ticks, row);
@@ -176,6 +181,7 @@ final class FeedIntake {
                     && table.isJournaled(id, price, timesNs[row])
                     && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs))) {
                 disputedRows.put(id, row);
+                unseen.set(id, isFirstWord && sourceNs >= exTimesNs.getOrDefault(id, Long.MIN_VALUE));
             }
         }
         if (!disputedRows.isEmpty()) {
@@ -185,7 +191,7 @@ final class FeedIntake {
                 disputed.add(id, ticks.price(row), ticks.timeNs(row));
                 outdated.set(id, table.hasReplaced(id, ticks.price(row), ticks.timeNs(row)));
             });
-            disputes.raise(message.feed(), disputed.build(), outdated, nowNs);
+            disputes.raise(message.feed(), disputed.build(), outdated, unseen, nowNs);
         }
         return ticks.withTimes(timesNs);
     }
@@ -241,6 +247,7 @@ final class FeedIntake {
         for (Disputes.Dispute dispute : disputes.takeSettled(nowNs)) {
             LocalFeed feed = feeds.get(dispute.question().feed());
             Marks ticks = dispute.question().ticks();
+            BitSet unproven = new BitSet();
             for (int row = 0; feed != null && row < ticks.size(); row++) {
                 int id = ticks.instrument(row);
                 long sourceNs = ticks.timeNs(row);
@@ -252,12 +259,18 @@ final class FeedIntake {
                         && !(dispute.outdated().get(id) && price == ticks.price(row))) {
                     feed.latest.follow(id, sourceNs, table);
                     passOne(id, price, feed.latest.date(id, price, sourceNs, true), List.of());
+                    unproven.set(id, dispute.unseen().get(id) && price == ticks.price(row));
                 }
+            }
+            if (feed != null) {
+                feed.latest.unproven.or(unproven);
+                mentions.contest(dispute.question().feed(), unproven);
             }
         }
         mentions.endContests((name, id) -> {
             LocalFeed feed = feeds.get(name);
-            return feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id);
+            return feed == null
+                    || (!feed.latest.unproven.get(id) && (!isOutranked(feed, id) || hasAFeedTheJournals(id)));
         });
     }
 

@@ -15,6 +15,9 @@ final class FeedTicks {
     /** The journal had these instruments' latest ticks before this copy knew of them, so it has not seen what led to them. */
     private final BitSet joinedLate = new BitSet();
 
+    /** These instruments' latest ticks were taken for corrections, and may be what the journal's had corrected. */
+    final BitSet unproven = new BitSet();
+
     /** Each instrument's price, and then its time. */
     private long[] cells = {};
 
@@ -46,6 +49,9 @@ final class FeedTicks {
                 takenBack.add(id, price(id), lastNs);
             } else if (joinedLate.get(id)) {
                 joinedLate.clear(id);
+            }
+            if (unproven.get(id)) {
+                unproven.clear(id);
             }
             set(id, price, timeNs);
         }

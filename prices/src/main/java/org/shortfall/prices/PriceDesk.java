@@ -143,6 +143,11 @@ public final class PriceDesk {
         executor.execute(() -> state.listed(id, terms, feed, mark, markTimeNs));
     }
 
+    /** The ledger lowers the instrument's prices from before this time by a dividend. */
+    public void wentEx(int id, long exTimeNs) {
+        executor.execute(() -> state.wentEx(id, exTimeNs));
+    }
+
     /** A name, which has the id {@code spelling} in feeds' messages, means this instrument from now on. */
     public void named(int spelling, String name, int instrument) {
         executor.execute(() -> state.named(spelling, name, instrument));

@@ -94,9 +94,13 @@ final class Timekeeper {
         highestEpochNs = Math.max(highestEpochNs, timeNs);
     }
 
-    /** Whether an epoch went back in time, as one may that was cut before the journal was read, and the next would not. */
+    /**
+     * Whether an epoch went back in time, as one may that was cut before the journal was read, and the next would not. Or whether
+     * the clocks agree that the last is dated too late, as after fast ones were corrected.
+     */
     boolean mayMendDate(long nowNs) {
-        return lastEpochNs < highestEpochNs - Timing.FRESH_NS && epochNs(nowNs) >= highestEpochNs;
+        return (lastEpochNs < highestEpochNs - Timing.FRESH_NS && epochNs(nowNs) >= highestEpochNs)
+                || (agreed.settledNs().isPresent() && epochNs(nowNs) < lastEpochNs - Durations.SECOND);
     }
 
     /** The date of an epoch. Between two clocks that differ, the early bound would be that of a slow one. */

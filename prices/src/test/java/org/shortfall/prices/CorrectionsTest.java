@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -114,6 +113,47 @@ class CorrectionsTest {
         for (int ms = 0; ms < 400; ms++, shard.time.runMs(1)) {
             assertThat(mark() == 80 || shard.site(A).holdersAgeMs(0) > 250).isTrue();
         }
+        assertThat(mark()).isEqualTo(80);
+        assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+
+        tickAt(79, C);
+        assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {90, 110})
+    void anImageThatNoRunningSiteCanJudgeIsStaleUntilTheNextTick(long corrected) {
+        live.clear(C);
+        send(A, false, false, new Ticks(new int[] {0, 0}, List.of(), new long[] {100, corrected}, new long[] {
+            timeNs, timeNs
+        }));
+        shard.time.runMs(300);
+        live.clear(A);
+        shard.restart(shard.site(A));
+        restart(C, tick(100, 0));
+        send(C, true, false, tick(100, 0));
+        send(A, true, false, tick(corrected, 0));
+        shard.time.runMs(400);
+        assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+
+        send(C, false, false, tick(95, MS));
+        shard.time.runMs(400);
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    void anImageOfAPriceThatADividendHasLoweredIsFresh() {
+        tickAt(100, C);
+        live.clear();
+        shard.restart(shard.site(C));
+        shard.time.runMs(1_000);
+        for (FakeSite site : shard.sites) {
+            site.desk.listed(0, FakeFeed.stock("ELM", "main"), 0, 99, timeNs + 1);
+            site.desk.wentEx(0, timeNs + MS);
+        }
+        send(C, true, false, tick(100, 0));
+        shard.time.runMs(400);
+
         assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
     }
 
@@ -196,9 +236,6 @@ class CorrectionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a copy that lost a correction undoes it, if no running site saw the misprint replaced",
-            withExceptions = AssertionError.class)
     void aCorrectionWithinOneEpochOutlastsTheOnlySiteThatHadIt() {
         live.clear(C);
         Ticks both = new Ticks(new int[] {0, 0}, List.of(), new long[] {100, 90}, new long[] {timeNs, timeNs});

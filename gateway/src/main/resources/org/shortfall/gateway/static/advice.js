@@ -34,6 +34,11 @@ const ENDINGS = {
   late_feed: "It ends when the feed sends prices again.",
   never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
   quiet_price: "It ends with the next tick. If the vendor has dropped the symbol, price it by hand or settle it.",
+  no_expiry: "State the option's expiry (shortfall load instruments), or settle it if it has ended.",
+  opened_premium:
+    "If these options are margined like futures, take their premium out of the holders' cash.\n" +
+    "Then: shortfall confirm INSTRUMENT --reason TEXT",
+  future_price: "Load its price again (shortfall load prices).",
   old_price: "Load a later price (shortfall load prices).",
   shard_silent: "It ends when the shard serves again.",
 };

@@ -3,7 +3,7 @@
 import { duration } from "./time.js";
 
 /** These make only the holders of some instrument stale, and each of their answers says so. */
-const HOLDERS_ONLY = ["never_priced", "old_price", "quiet_price", "late_tick", "shard_behind"];
+const HOLDERS_ONLY = ["never_priced", "old_price", "future_price", "late_tick", "shard_behind"];
 
 /**
  * Gives {state, word, reason, offers, holderReasons, missingShards, downShards}. The state is "live", "stale" or "lost".

@@ -30,8 +30,10 @@ import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Query;
 
@@ -86,6 +88,7 @@ public final class BookLoader {
             send(client, accounts.join().stream());
             share(workload.accounts().count(), book::positions);
             meetOtherParts(client, "positions");
+            send(client, premiumsConfirmed());
             mark(client, marker());
         }
     }
@@ -97,6 +100,15 @@ public final class BookLoader {
                         "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide and --tidy");
             }
         }
+    }
+
+    /** The book's options on futures have paid their premium, so its opening cash is right. */
+    private Stream<PriceConfirmation> premiumsConfirmed() {
+        long nowNs = Times.toNs(Instant.now());
+        return workload.instruments()
+                .definitions()
+                .filter(terms -> terms.kind() == Kind.FUTURE)
+                .map(future -> new PriceConfirmation(future.instrument(), "bench", "premiums are paid", nowNs));
     }
 
     private String marker() {

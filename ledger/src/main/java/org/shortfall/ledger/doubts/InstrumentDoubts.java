@@ -39,6 +39,8 @@ public final class InstrumentDoubts implements Section {
     public static boolean isRoutine(Reason.Cause cause) {
         return cause.isOfShorts()
                 || cause.isOfTiedOnly()
+                || cause == Reason.Cause.QUIET_PRICE
+                || cause == Reason.Cause.NO_EXPIRY
                 || cause == Reason.Cause.AWAITED_DELIVERY
                 || cause == Reason.Cause.LAGGING_OPTION;
     }

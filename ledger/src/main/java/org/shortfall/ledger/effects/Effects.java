@@ -105,6 +105,9 @@ public interface Effects {
     /** Hands over the sets of instruments that their own feeds do not name, and that are settled. */
     default void unmentioned(BitSet instruments, BitSet settled) {}
 
+    /** The instrument's prices from before this time are lowered by a dividend. */
+    default void wentEx(int instrument, long exTimeNs) {}
+
     /** An account from a snapshot, as {@link org.shortfall.margin.engine.Book#write} gave it. */
     void restored(int account, ByteBuffer holdings);
 }

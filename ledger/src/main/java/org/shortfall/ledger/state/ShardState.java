@@ -281,5 +281,6 @@ public final class ShardState {
         sections.prices.unmentioned.restored();
         sections.prices.manual.restored();
         sections.prices.quiet.restored();
+        sections.prices.ahead.restored();
     }
 }

@@ -135,6 +135,13 @@ public final class Ledgers {
         }
 
         @Override
+        public void wentEx(int instrument, long exTimeNs) {
+            if (equals(newest)) {
+                desk.wentEx(instrument, exTimeNs);
+            }
+        }
+
+        @Override
         public void epochNeededAt(long timeNs) {
             if (equals(newest)) {
                 desk.cutAt(timeNs);

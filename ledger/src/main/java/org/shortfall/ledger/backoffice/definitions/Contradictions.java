@@ -1,8 +1,12 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.temporal.TemporalAdjusters;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -21,6 +25,8 @@ import org.shortfall.model.naming.OsiSymbol;
 record Contradictions(Sections state) {
     /** An exchange that closes unexpectedly moves an expiry by this much at most, and the symbol stays. */
     private static final int MOST_DAYS_MOVED = 3;
+
+    private static final Pattern WORD = Pattern.compile("\\p{L}+");
 
     /** @param old null for a new instrument */
     void checkTerms(Instrument given, @Nullable Instrument old) {
@@ -49,10 +55,8 @@ record Contradictions(Sections state) {
         int index = given.underlying() == null
                 ? Names.UNKNOWN
                 : state.names.instruments().id(given.underlying());
-        SettlementTime settles = given.risk().settles();
         if (!state.versions.has(RuleChange.MIXED_SETTLEMENTS_ARE_STATED)
                 || expiry == null
-                || settles == SettlementTime.AM
                 || !state.instruments.isListed(index)
                 || !state.instruments.isIndex(index)) {
             return;
@@ -62,26 +66,49 @@ record Contradictions(Sections state) {
                 index,
                 other ->
                         ofItsDay.set(other, state.instruments.get(other).terms().expiryDay() == expiry.toEpochDay()));
+        ofItsDay.stream().forEach(other -> checkSettlementTimes(given, state.instruments.given(other), expiry));
+    }
+
+    private static void checkSettlementTimes(Instrument given, Instrument other, LocalDate expiry) {
+        Instrument silent = given.risk().settles() == null ? given : other;
+        if (silent.risk().settles() != null) {
+            return;
+        }
+        Instrument second = silent.equals(given) ? other : given;
+        // Two roots are how exchanges tell the morning's from the afternoon's.
         String root = rootOf(given.instrument());
-        for (int other = ofItsDay.nextSetBit(0); other >= 0; other = ofItsDay.nextSetBit(other + 1)) {
-            String name = state.names.instruments().name(other);
-            boolean isMorning = state.instruments.get(other).terms().risk().settlesInTheMorning();
-            // Two roots are how exchanges tell the morning's from the afternoon's.
-            String otherRoot = root == null ? null : rootOf(name);
-            boolean rootsDiffer = otherRoot != null && !otherRoot.equals(root);
-            if (isMorning && settles == null && !rootsDiffer) {
+        String otherRoot = rootOf(other.instrument());
+        boolean haveRoots = root != null && otherRoot != null;
+        boolean rootsDiffer = haveRoots && !Objects.equals(root, otherRoot);
+        if (second.risk().settles() == SettlementTime.AM) {
+            if (!rootsDiffer) {
                 throw new InvalidInputException(
                         "%s settles in the morning of that day, so state settles for %s: am or pm"
-                                .formatted(name, given.instrument()));
+                                .formatted(second.instrument(), silent.instrument()));
             }
-            if (!isMorning
-                    && rootsDiffer
-                    && (settles == null || state.instruments.given(other).risk().settles() == null)) {
-                throw new InvalidInputException(
-                        "%s and %s have one day and two roots, so one may settle in the morning: state settles for the options of both, am or pm"
-                                .formatted(name, given.instrument()));
-            }
+        } else if (haveRoots ? rootsDiffer : mayBeOfTwoSeries(given, other, expiry)) {
+            throw new InvalidInputException(
+                    "%s and %s have one day and may be of two series, so one may settle in the morning: state settles for the options of both, am or pm"
+                            .formatted(other.instrument(), given.instrument()));
         }
+    }
+
+    /**
+     * For names that are not both OSI symbols. Only a month's third Friday, or the Thursday before a holiday, has two series. The
+     * calls or the puts of one series have names that begin with the same word, and no strike twice.
+     */
+    private static boolean mayBeOfTwoSeries(Instrument one, Instrument other, LocalDate expiry) {
+        LocalDate thirdFriday = expiry.with(TemporalAdjusters.dayOfWeekInMonth(3, DayOfWeek.FRIDAY));
+        if (one.kind() != other.kind()
+                || !(expiry.equals(thirdFriday) || expiry.plusDays(1).equals(thirdFriday))) {
+            return false;
+        }
+        String word = firstWord(one.instrument());
+        return word.isEmpty() || !word.equals(firstWord(other.instrument())) || one.strike() == other.strike();
+    }
+
+    private static String firstWord(String name) {
+        return WORD.matcher(name).results().map(MatchResult::group).findFirst().orElse("");
     }
 
     private static @Nullable String rootOf(String name) {

@@ -99,6 +99,7 @@ public final class Openings {
         }
         changedPast(account, instrument);
         compare(account, instrument, millionths, price);
+        state.prices.premiums.opened(account, instrument, millionths);
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
                 || !likeBooks.isEmpty()
@@ -148,6 +149,7 @@ public final class Openings {
         } else {
             changedPast(account, instrument);
             compare(account, instrument, millionths, opening.price());
+            state.prices.premiums.opened(account, instrument, millionths);
             effects.toAccount(
                     account,
                     new AccountEffect.PlacedOpening(

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.backoffice.definitions.OpenedPremiums;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
 import org.shortfall.ledger.backoffice.definitions.UnclearGroups;
 import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
@@ -37,11 +38,13 @@ public final class PriceDoubts {
     public final EarlyFills earlyFills;
     public final ManualPrices manual;
     public final QuietPrices quiet;
+    public final PricesAhead ahead;
     public final Lapses lapses;
     public final Unmentioned unmentioned;
     public final RedefinedHoldings redefinedHoldings;
     public final UndefinedClasses classes;
     public final UnclearGroups groups;
+    public final OpenedPremiums premiums;
     private final UnsettledExpiries expiries;
     private final Sections state;
 
@@ -56,11 +59,13 @@ public final class PriceDoubts {
         earlyFills = new EarlyFills(state);
         manual = new ManualPrices(state);
         quiet = new QuietPrices(state);
+        ahead = new PricesAhead(state);
         lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
         classes = new UndefinedClasses(state);
         groups = new UnclearGroups(state);
+        premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
         state.instruments.onDefined(this::defined);
         state.adjustments.onChanged(this::adjusted);
@@ -89,7 +94,8 @@ public final class PriceDoubts {
     /** A tick that came as a record is now the instrument's latest. */
     void ticked(int id) {
         manual.ticked(id);
-        quiet.ticked(id);
+        unmentioned.tellOfDividends(id);
+        quiet.review(id);
         lagging.review(id);
         if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
             // The time of a price by hand decides which quotes go with it, even if the mark has hardly moved.
@@ -121,6 +127,7 @@ public final class PriceDoubts {
         unquoted.clear(id);
         manual.forget(id);
         quiet.forget(id);
+        ahead.forget(id);
         history.clear(id);
     }
 
@@ -143,6 +150,7 @@ public final class PriceDoubts {
             expiries.timeMovedFrom(beforeNs);
             manual.afterEpoch(epoch, beforeNs);
             quiet.afterEpoch(epoch, beforeNs);
+            ahead.afterEpoch(beforeNs);
             lagging.afterEpoch();
             unquoted.afterEpoch();
             earlyFills.afterEpoch();
@@ -174,7 +182,7 @@ public final class PriceDoubts {
         }
         manual.follow(id);
         expiries.review(id);
-        quiet.ticked(id);
+        quiet.review(id);
         classes.defined(old, id);
         groups.defined(old, id);
     }

@@ -1,11 +1,14 @@
 package org.shortfall.ledger.backoffice.prices;
 
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.instruments.Definition;
 import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -14,13 +17,15 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
 /**
- * Doubts the age of a price that its feed has gone on naming for weeks with no tick. A publisher hears of ticks and not
- * of their end, so its images keep a symbol that the vendor has dropped. Bonds, and options until they expire, are
- * quiet for as long on an ordinary day.
+ * Doubts an instrument that may have ended unnoticed. A publisher hears of ticks and not of their end, so its images keep a symbol
+ * that the vendor has dropped. Bonds, and options until they expire, are quiet for weeks on an ordinary day. An option with no
+ * expiry may end on any day, so only a price of today shows that it has not.
  */
 public final class QuietPrices {
     /** Longer than any exchange's holidays. */
     private static final int MOST_DAYS = 14;
+
+    private static final List<Reason.Cause> CAUSES = List.of(Reason.Cause.QUIET_PRICE, Reason.Cause.NO_EXPIRY);
 
     private final Sections state;
 
@@ -34,13 +39,8 @@ public final class QuietPrices {
 
     /** After a whole snapshot. */
     public void restored() {
-        state.instruments.forEachListed(id -> quiet.set(id, state.doubts.isOnInstrument(id, Reason.Cause.QUIET_PRICE)));
-    }
-
-    void ticked(int id) {
-        if (id >= 0 && quiet.get(id)) {
-            review(id);
-        }
+        state.instruments.forEachListed(id ->
+                quiet.set(id, CAUSES.stream().anyMatch(cause -> state.doubts.isOnInstrument(id, cause))));
     }
 
     void afterEpoch(Epoch epoch, long beforeNs) {
@@ -49,20 +49,24 @@ public final class QuietPrices {
         } else if (!quiet.isEmpty()) {
             Marks marks = epoch.marks();
             for (int row = 0; row < marks.size(); row++) {
-                ticked(marks.instrument(row));
+                if (marks.instrument(row) >= 0 && quiet.get(marks.instrument(row))) {
+                    review(marks.instrument(row));
+                }
             }
         }
     }
 
     void review(int id) {
-        long pricedNs = isExpectedToTick(id) ? state.prices.manual.pricedNs(id) : 0;
-        if (pricedNs > 0 && JournalDays.dayAt(state.calendar.nowNs()) - JournalDays.dayAt(pricedNs) > MOST_DAYS) {
-            quiet.set(id);
+        Reason.Cause cause = causeOf(id);
+        if (quiet.get(id)) {
+            CAUSES.stream().filter(other -> other != cause).forEach(other -> state.doubts.endOnInstrument(id, other));
+        }
+        quiet.set(id, cause != null);
+        if (cause == Reason.Cause.QUIET_PRICE) {
             state.doubts.raiseOnInstrument(
-                    id, Reason.Cause.QUIET_PRICE, Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
-        } else if (quiet.get(id)) {
-            quiet.clear(id);
-            state.doubts.endOnInstrument(id, Reason.Cause.QUIET_PRICE);
+                    id, cause, Phrase.of(Wording.PRICED_AT, Times.toInstant(state.prices.manual.pricedNs(id))));
+        } else if (cause != null) {
+            state.doubts.raiseOnInstrument(id, cause, Phrase.NONE);
         }
     }
 
@@ -71,15 +75,28 @@ public final class QuietPrices {
         quiet.clear(id);
     }
 
-    private boolean isExpectedToTick(int id) {
+    private Reason.@Nullable Cause causeOf(int id) {
         Definition definition = state.instruments.get(id);
         Kind kind = definition.terms().kind();
-        return state.versions.has(RuleChange.QUIET_PRICES_AGE)
-                && (kind.isOption() ? definition.expiry() == null : kind != Kind.BOND)
-                && state.prices.unmentioned.isFed(id)
-                && !state.names.instruments().isForgotten(id)
-                && state.names.instruments().survives(id)
-                && !state.adjustments.isSettled(id)
-                && state.adjustments.of(id).override() == null;
+        if (!state.versions.has(RuleChange.QUIET_PRICES_AGE)
+                || (kind.isOption() ? definition.expiry() != null : kind == Kind.BOND)
+                || state.names.instruments().isForgotten(id)
+                || !state.names.instruments().survives(id)
+                || state.adjustments.isSettled(id)) {
+            return null;
+        }
+        boolean isOverridden = state.adjustments.of(id).override() != null;
+        long pricedNs = state.prices.manual.pricedNs(id);
+        long days = pricedNs > 0 ? JournalDays.dayAt(state.calendar.nowNs()) - JournalDays.dayAt(pricedNs) : 0;
+        if (!kind.isOption()) {
+            return days > MOST_DAYS && !isOverridden && state.prices.unmentioned.isFed(id)
+                    ? Reason.Cause.QUIET_PRICE
+                    : null;
+        }
+        // An opening price may be of any day. On a feed, its holders are stale until that names the option.
+        boolean mayHaveEnded = (state.prices.manual.isOpeningPrice(id) && !isOverridden)
+                ? definition.terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
+                : days > 0;
+        return mayHaveEnded ? Reason.Cause.NO_EXPIRY : null;
     }
 }

@@ -91,6 +91,7 @@ public final class Ticks {
         if (state.undatedPrices.repeatsADoubt(id, tick)) {
             return Verdict.DUPLICATE;
         }
+        state.prices.ahead.giveWay(id, tick.timeNs());
         splits.reach(id, tick.timeNs());
         long before = adjustments.marketMark(id);
         long beforeNs = instruments.latestTick(id).timeNs();

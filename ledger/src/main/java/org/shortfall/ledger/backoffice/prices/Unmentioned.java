@@ -120,6 +120,14 @@ public final class Unmentioned {
         state.adjustments.all().keySet().forEach(id -> settled.set(id, state.adjustments.isSettled(id)));
         untold = true;
         tellDesk();
+        state.instruments.forEachListed(this::tellOfDividends);
+    }
+
+    /** A feed's image has a price that a dividend has lowered here, and the desk must not take that for a contradiction. */
+    void tellOfDividends(int id) {
+        if (state.dividends.anyPaidAfter(id, state.instruments.latestTick(id).timeNs())) {
+            effects.wentEx(id, state.dividends.latestPaidNs(id));
+        }
     }
 
     public void tellDesk() {
