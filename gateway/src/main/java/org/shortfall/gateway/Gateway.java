@@ -62,6 +62,8 @@ public final class Gateway implements AutoCloseable {
     /** A client's inputs keep their order, so fills would wait for the whole of a long call that shared theirs. */
     private final ShortfallClient admin;
 
+    private final ShortfallClient bulk;
+
     /** Decoding a long event for every subscriber takes its client seconds, so reads have another. */
     private final ShortfallClient streams;
 
@@ -82,6 +84,7 @@ public final class Gateway implements AutoCloseable {
         streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         anySite = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
         admin = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
+        bulk = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
         router = new Router(
                 routes(node, folder.adminToken()),
                 access,
@@ -118,6 +121,7 @@ public final class Gateway implements AutoCloseable {
     public void close() {
         anySite.close();
         admin.close();
+        bulk.close();
         ownSite.close();
         streams.close();
         loops.forEach(NetworkLoop::close);
@@ -154,9 +158,9 @@ public final class Gateway implements AutoCloseable {
         ReadEndpoints reads = new ReadEndpoints(ownSite, node.shard());
         List<HttpRoute> routes = new ArrayList<>(reads.routes());
         routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies()).routes());
-        routes.addAll(
-                new InputEndpoints(anySite, admin, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
-                        .routes());
+        routes.addAll(new InputEndpoints(
+                        anySite, admin, bulk, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
+                .routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), adminToken).routes());
         routes.add(new StreamEndpoint(streams, budget, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());

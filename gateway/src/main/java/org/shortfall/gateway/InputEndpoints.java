@@ -41,16 +41,21 @@ import org.shortfall.protocol.FeedOutcome;
  *
  * @param anySite for inputs, which any site can save
  * @param admin the same, for those that need {@link Role#ADMIN}
+ * @param bulk the same, for long calls, which would hold up the short ones that shared their client
  * @param ownSite for feeds, whose messages are about one site
  * @param lackOfRoom says why this node has no room for some inputs
  */
 record InputEndpoints(
         ShortfallClient anySite,
         ShortfallClient admin,
+        ShortfallClient bulk,
         ShortfallClient ownSite,
         AckTokens tokens,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
+
+    /** A client has at least this many on their way at once. */
+    private static final int MOST_ROWS_IN_SHORT_CALL = 8192;
 
     List<HttpRoute> routes() {
         return List.of(
@@ -119,7 +124,7 @@ record InputEndpoints(
             requireRoom(inputs);
             return reply(
                     call,
-                    client.submitAll(List.copyOf(unknownTimes), call.caller)
+                    send(client, call, List.copyOf(unknownTimes))
                             .thenComposeAsync(_ -> sendRest(client, call, inputs), Gateway.WORKERS));
         });
     }
@@ -157,7 +162,7 @@ record InputEndpoints(
                     .toList();
             return reply(
                     call,
-                    admin.submitAll(first, call.caller)
+                    send(admin, call, List.copyOf(first))
                             .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS));
         });
     }
@@ -189,7 +194,7 @@ record InputEndpoints(
     }
 
     /** For the rows of a call that has already saved something, and so can no longer be answered 400. */
-    private static CompletableFuture<List<Ack>> sendRest(ShortfallClient client, HttpCall call, List<Input> inputs) {
+    private CompletableFuture<List<Ack>> sendRest(ShortfallClient client, HttpCall call, List<Input> inputs) {
         return send(client, call, inputs)
                 .exceptionallyCompose(failure -> ShortfallException.is(ShortfallException.Reason.INVALID, failure)
                         ? CompletableFuture.completedFuture(Collections.nCopies(
@@ -232,7 +237,8 @@ record InputEndpoints(
                 .thenApply(token -> AckReplies.of(acks, token)));
     }
 
-    private static CompletableFuture<List<Ack>> send(ShortfallClient client, HttpCall call, List<Input> inputs) {
+    private CompletableFuture<List<Ack>> send(ShortfallClient usual, HttpCall call, List<Input> inputs) {
+        ShortfallClient client = inputs.size() > MOST_ROWS_IN_SHORT_CALL ? bulk : usual;
         // Of two such inputs the later time wins, so one that waited would undo a later call.
         return !(inputs instanceof TradeColumns)
                         && inputs.stream()

@@ -33,6 +33,31 @@ class LongCallTest {
         }
     }
 
+    @Test
+    void aFillPassesTheRestOfALongCallOfFills(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
+            cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
+            cluster.save("/v1/accounts", "[{'account':'W'},{'account':'L'}]");
+            cluster.save("/v1/fills", "[" + fill(0, "W") + "]");
+            String rows = IntStream.rangeClosed(2, 200_000)
+                    .mapToObj(row -> fill(row, "L"))
+                    .collect(Collectors.joining(",", "[", "]"));
+            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/fills", rows));
+            Thread.startVirtualThread(longCall);
+            HttpCluster.await(
+                    () -> cluster.read("/v1/accounts/L").get("requirement").asDouble() > 0);
+
+            long ofFill = position(cluster.post("a1", "/v1/fills", "[" + fill(1, "W") + "]"));
+
+            assertThat(ofFill).isLessThan(position(longCall.get()));
+        }
+    }
+
+    private static String fill(int sequence, String account) {
+        return "{'source':'s','sequence':%d,'account':'%s','instrument':'ACME','quantity':1,'price':'50'}"
+                .formatted(sequence, account);
+    }
+
     private static long position(HttpCluster.Result reply) throws Exception {
         return Token.parse(reply.ok().get("token").asText()).position(1);
     }
