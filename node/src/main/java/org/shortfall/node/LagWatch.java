@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ final class LagWatch implements AutoCloseable {
     private final int shard;
     private final PropagationLag lag;
     private final Thread thread;
+    private final Semaphore returned = new Semaphore(0);
 
     /** What the other shards last said, by shard. */
     private final Map<Integer, PropagationStatus> heard = new ConcurrentHashMap<>();
@@ -45,6 +47,7 @@ final class LagWatch implements AutoCloseable {
         this.lag = lag;
         shard = node.shard();
         lag.setAwaitsOtherShards(true);
+        lag.whenBack(returned::release);
         lag.setMayLackAnything(shard != FirmOrder.DECIDING_SHARD);
         thread = Thread.ofVirtual().name(node.name() + "-lag").start(this::run);
     }
@@ -70,7 +73,7 @@ final class LagWatch implements AutoCloseable {
                 boolean isUpToDate = awaitTaken();
                 doubtWhatIsLacked();
                 if (isUpToDate) {
-                    Thread.sleep(isUnheard() ? RETRY : PATIENCE);
+                    var _ = returned.tryAcquire((isUnheard() ? RETRY : PATIENCE).toMillis(), TimeUnit.MILLISECONDS);
                 }
                 askOtherShards();
                 if (System.nanoTime() - startNs > AWAY.toNanos() && shard != FirmOrder.DECIDING_SHARD) {
@@ -85,6 +88,8 @@ final class LagWatch implements AutoCloseable {
     }
 
     private void askOtherShards() throws InterruptedException {
+        returned.drainPermits();
+        Runnable asked = lag.beginAsking();
         CompletableFuture<?>[] replies = IntStream.rangeClosed(
                         1, client.cluster().shardCount())
                 .filter(other -> other != shard)
@@ -99,6 +104,10 @@ final class LagWatch implements AutoCloseable {
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
+        if (ahead().stream().anyMatch(PropagationStatus::awaitsRevocation)) {
+            lag.setLacksRevocation(true);
+        }
+        asked.run();
     }
 
     private void doubtWhatIsLacked() {

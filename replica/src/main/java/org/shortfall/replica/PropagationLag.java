@@ -34,6 +34,16 @@ public final class PropagationLag {
         progress.setLacksRevocation(lacks);
     }
 
+    /** From now on a replica that has been cut off runs {@code ask} as it returns, and can't vouch for an API token until it has asked. */
+    public void whenBack(Runnable ask) {
+        progress.whenBack(ask);
+    }
+
+    /** Call before asking the other shards, and run the result once their answers have been acted on. */
+    public Runnable beginAsking() {
+        return progress.beginAsking();
+    }
+
     /** The last batch that this replica has taken from a shard. Empty while it is catching up with its own. */
     public OptionalLong taken(int origin) {
         Ledger ledger = progress.readable();

@@ -2,6 +2,7 @@ package org.shortfall.replica;
 
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ public final class ReplicaState {
     private volatile Predicate<String> revoked = _ -> false;
     private volatile long currentAtNs = NEVER;
     private volatile int slotsVersion = 1;
+
+    /** How often it has come back from being cut off. Its whole shard may have been, and have missed another's revocation. */
+    private final AtomicInteger returns = new AtomicInteger();
+
+    private volatile int returnsAskedAbout;
+    private volatile @Nullable Runnable onReturn;
     private volatile boolean warm;
     private volatile boolean retired;
     private volatile boolean leftOut;
@@ -87,7 +94,7 @@ public final class ReplicaState {
                 outOfTouchMs(nowNs) > Grant.TRUSTED_FOR_MS ? Grant.Knowledge.LAPSED : Grant.Knowledge.BEHIND;
         return new Grant(
                 roles,
-                undecided || isCutOff(nowNs) ? behind : Grant.Knowledge.CURRENT,
+                undecided || isCutOff(nowNs) || returnsAskedAbout != returns.get() ? behind : Grant.Knowledge.CURRENT,
                 ledger == null ? Holder.UNBOUND : ledger.holderOf(tokenHash));
     }
 
@@ -126,6 +133,15 @@ public final class ReplicaState {
 
     void setMayLackAnything(boolean mayLack) {
         mayLackAnything = mayLack;
+    }
+
+    void whenBack(Runnable ask) {
+        onReturn = ask;
+    }
+
+    Runnable beginAsking() {
+        int soFar = returns.get();
+        return () -> returnsAskedAbout = soFar;
     }
 
     void setLacksRevocation(boolean lacks) {
@@ -205,6 +221,11 @@ public final class ReplicaState {
     }
 
     public void setCurrentAt(long atNs) {
+        Runnable ask = onReturn;
+        if (ask != null && currentAtNs != NEVER && isCutOff(atNs)) {
+            returns.incrementAndGet();
+            ask.run();
+        }
         currentAtNs = atNs;
     }
 }
