@@ -9,11 +9,10 @@ import org.shortfall.model.Token;
 /**
  * What became of an input.
  *
- * @param reason why it was refused, or that a duplicate could not be compared with its original; otherwise empty
+ * @param reason why it was refused, or why a duplicate may be no copy of its original; otherwise empty
  * @param token covers the input, or the original that it repeats
  * @param resent the client had to send the input again, which seldom makes it a {@link Outcome#DUPLICATE} of itself: only
- *     if the node that answered had caught up from a snapshot between the copies, or if the input amends a fill that
- *     had to be looked up on disk
+ *     if the node that answered had caught up from a snapshot between the copies
  * @param answer the account's answer with the input in it, if that was asked for and the account is known
  */
 public record Ack(
@@ -31,7 +30,7 @@ public record Ack(
         return new Ack(Outcome.REFUSED, reason, token, null);
     }
 
-    /** Its identity is taken and it was not applied, but it may differ from the original, which is no longer known. */
+    /** Its identity is taken and it was not applied, but it may be new: the original is no longer known, or has another time. */
     public boolean isUncompared() {
         return outcome == Outcome.DUPLICATE && !reason.isEmpty();
     }

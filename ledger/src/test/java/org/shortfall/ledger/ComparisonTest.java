@@ -81,6 +81,16 @@ class ComparisonTest {
     }
 
     @Test
+    void aCopyThatIsDatedAnewIsADuplicateWithAReason() {
+        start(Version.CURRENT, new Fill("venue", 1, "A", "", "ACME", 1, ONE, Desk.SECOND));
+        age();
+        Applied receipt = send(new Fill("venue", 1, "A", "", "ACME", 1, ONE, 600 * Desk.SECOND));
+        assertThat(receipt.outcomes()).containsExactly(DUPLICATE);
+        assertThat(receipt.reasons().get(0)).contains("another time");
+        assertThat(rig.margin("A").reasons()).map(Reason::cause).contains(Reason.Cause.UNCHECKED_REPEAT);
+    }
+
+    @Test
     void aTrueRepeatIsADuplicateAndTakesNoSecondPosition() {
         start(Version.CURRENT, FILL, cash(2, "A", 5, "USD"));
         age();

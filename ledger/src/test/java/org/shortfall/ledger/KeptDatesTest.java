@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
@@ -80,6 +81,22 @@ class KeptDatesTest {
                 .containsOnly(REFUSED);
         assertThat(rig.margin("A").reasons()).noneMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
         rig.apply(new Execution(id(0, "A"), "", "ACME", 999, 1, 1));
+        assertThat(rig.margin("A").reasons()).anyMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
+    }
+
+    @Test
+    void norDoesABustOrACorrection() {
+        setDay(9);
+        ExecutionCorrection correction = new ExecutionCorrection(id(0, "A").withExecId("C"), "T", "", 2, ONE, 6);
+        ExecutionBust bust = new ExecutionBust(id(0, "A").withExecId("B"), "T");
+        assertThat(rig.apply(trade(0, "A", "ACME"), correction, bust).outcomes())
+                .containsOnly(SAVED);
+        fillDays(1, 8);
+        rig = Rig.restored(rig.snapshot().chunks, 1, 1);
+
+        assertThat(rig.apply(correction, bust).outcomes()).containsOnly(REFUSED);
+        assertThat(rig.margin("A").reasons()).noneMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
+        rig.apply(new ExecutionBust(bust.id(), "U"));
         assertThat(rig.margin("A").reasons()).anyMatch(reason -> reason.cause() == Reason.Cause.REJECTED_REPORT);
     }
 

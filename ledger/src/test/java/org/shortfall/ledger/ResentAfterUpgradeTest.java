@@ -7,12 +7,12 @@ import static org.shortfall.ledger.Desk.price;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.longRate;
 import static org.shortfall.ledger.Inputs.stock;
-import static org.shortfall.model.Outcome.CONFLICT;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
 import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
+import static org.shortfall.model.Reason.Cause.UNCHECKED_REPEAT;
 
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -47,8 +47,11 @@ class ResentAfterUpgradeTest {
 
         assertThat(desk.rig.apply(fill(1, "B", 10), fill(2, "B", 25)).outcomes())
                 .containsOnly(DUPLICATE);
+        assertThat(doubts(desk, "B")).doesNotContain(UNCHECKED_REPEAT);
         assertThat(desk.rig.apply(fill(1, "B", 44), fill(3, "A", 25)).outcomes())
-                .containsOnly(CONFLICT);
+                .containsOnly(DUPLICATE);
+        assertThat(doubts(desk, "A")).contains(UNCHECKED_REPEAT);
+        assertThat(doubts(desk, "B")).contains(UNCHECKED_REPEAT);
     }
 
     @Test

@@ -3,10 +3,10 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.ledger.RestartedNumbersTest.Seen.DOUBTED;
+import static org.shortfall.ledger.RestartedNumbersTest.Seen.DUPLICATE;
+import static org.shortfall.ledger.RestartedNumbersTest.Seen.SAVED;
 import static org.shortfall.model.Decimals.ONE;
-import static org.shortfall.model.Outcome.CONFLICT;
-import static org.shortfall.model.Outcome.DUPLICATE;
-import static org.shortfall.model.Outcome.SAVED;
 
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -19,12 +19,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.Original;
 
 class RestartedNumbersTest {
+    enum Seen {
+        SAVED,
+        DUPLICATE,
+        /** A duplicate with a reason, which flags its account. */
+        DOUBTED
+    }
+
     private static final long MONDAY_NS = Duration.ofDays(20_000).toNanos();
     private static final long TUESDAY_NS = MONDAY_NS + Duration.ofDays(1).toNanos();
 
@@ -38,26 +47,35 @@ class RestartedNumbersTest {
     }
 
     @Test
-    void theSameFiguresOnAnotherDayAreAConflict() {
-        assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(CONFLICT);
+    void theSameFiguresOnAnotherDayAreADoubtedDuplicate() {
+        assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(DOUBTED);
         assertThat(rig.margin("A").incomplete()).isTrue();
         assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of())))
                 .isFalse();
     }
 
     @Test
-    void theSameFiguresTenMinutesLaterAreAConflict() {
+    void theSameFiguresTenMinutesLaterAreADoubtedDuplicate() {
         long laterNs = MONDAY_NS + Duration.ofMinutes(10).toNanos();
 
-        assertThat(List.of(fill(laterNs), cash(laterNs))).containsOnly(CONFLICT);
+        assertThat(List.of(fill(laterNs), cash(laterNs))).containsOnly(DOUBTED);
     }
 
     @Test
     @ExpectedToFail(
             value = "Numbers that start again within five minutes look like copies that were dated as they were sent",
             withExceptions = AssertionError.class)
-    void theSameFiguresAMinuteLaterAreAConflict() {
-        assertThat(fill(MONDAY_NS + Duration.ofMinutes(1).toNanos())).isEqualTo(CONFLICT);
+    void theSameFiguresAMinuteLaterAreADoubtedDuplicate() {
+        assertThat(fill(MONDAY_NS + Duration.ofMinutes(1).toNanos())).isEqualTo(DOUBTED);
+    }
+
+    @Test
+    void aDismissalDoesNotCoverTheNextDaysFill() {
+        assertThat(fill(TUESDAY_NS)).isEqualTo(DOUBTED);
+        rig.apply(new Dismissal("A", rig.ledger.applied().position(), "ann", "booked anew"));
+        assertThat(rig.margin("A").incomplete()).isFalse();
+
+        assertThat(fill(TUESDAY_NS + Duration.ofDays(1).toNanos())).isEqualTo(DOUBTED);
     }
 
     @Test
@@ -76,23 +94,23 @@ class RestartedNumbersTest {
     @Test
     void anotherRowWithNoTimeDoesNotHideAStatedOne() {
         rig.apply(new UnknownTime("A", 0, TUESDAY_NS - 1));
-        assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(CONFLICT);
+        assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(DOUBTED);
     }
 
     /** Each row has hours since Monday began: its time, and the start of its date if it had no time, or -1 if no date either. */
     @ParameterizedTest
     @CsvSource({
-        "16, 0, 40, 24, CONFLICT",
-        "16, 0, 24, 24, CONFLICT",
+        "16, 0, 40, 24, DOUBTED",
+        "16, 0, 24, 24, DOUBTED",
         "9, 0, 16, 0, DUPLICATE",
         "16, 0, 9, , DUPLICATE",
         "9, , 16, 0, DUPLICATE",
-        "16, 0, 33, , CONFLICT",
-        "9, , 40, 24, CONFLICT",
+        "16, 0, 33, , DOUBTED",
+        "9, , 40, 24, DOUBTED",
         "20, 24, 40, 24, DUPLICATE",
         "40, -1, 9, , DUPLICATE"
     })
-    void aDateAloneIsComparedAsADate(int hour, Integer date, int nextHour, Integer nextDate, Outcome outcome) {
+    void aDateAloneIsComparedAsADate(int hour, Integer date, int nextHour, Integer nextDate, Seen outcome) {
         rig = new Rig(1, 1);
         rig.apply(stock("X", 1), account("A", 0));
         assertThat(both(hour, date)).containsOnly(SAVED);
@@ -111,7 +129,7 @@ class RestartedNumbersTest {
         assertThat(both(16, 0)).containsOnly(DUPLICATE);
     }
 
-    private List<Outcome> both(int hour, Integer date) {
+    private List<Seen> both(int hour, Integer date) {
         if (date != null) {
             rig.apply(new UnknownTime("A", date < 0 ? 0 : atNs(date), atNs(hour)));
         }
@@ -122,15 +140,23 @@ class RestartedNumbersTest {
         return MONDAY_NS + Duration.ofHours(hour).toNanos();
     }
 
-    private Outcome fill(long timeNs) {
-        return rig.apply(Inputs.fills(List.of(new Fill("venue", 1, "A", "", "X", 1, ONE, timeNs))))
-                .outcomes()
-                .getFirst();
+    private Seen fill(long timeNs) {
+        return seen(rig.apply(Inputs.fills(List.of(new Fill("venue", 1, "A", "", "X", 1, ONE, timeNs)))));
     }
 
-    private Outcome cash(long timeNs) {
-        return rig.apply(new CashMovement("venue", 2, "A", BigDecimal.TEN, "USD", timeNs))
-                .outcomes()
-                .getFirst();
+    private Seen cash(long timeNs) {
+        return seen(rig.apply(new CashMovement("venue", 2, "A", BigDecimal.TEN, "USD", timeNs)));
+    }
+
+    private Seen seen(Applied receipt) {
+        if (receipt.outcomes().getFirst() == Outcome.SAVED) {
+            return SAVED;
+        }
+        assertThat(receipt.outcomes()).containsExactly(Outcome.DUPLICATE);
+        if (receipt.reasons().isEmpty()) {
+            return DUPLICATE;
+        }
+        assertThat(rig.margin("A").reasons()).map(Reason::cause).contains(Reason.Cause.UNCHECKED_REPEAT);
+        return DOUBTED;
     }
 }

@@ -33,7 +33,7 @@ public enum RuleChange {
     SUSPENSE_IS_SHARED(V5, "A source that fills suspense leaves some room for the others."),
     WIDE_FINGERPRINTS(V5, "A fingerprint is saved with 64 bits, and no longer 32."),
     REPEATS_KEEP_THEIR_TIME(
-            V5, "A numbered fill or cash movement that states another time than its original is a conflict."),
+            V5, "A numbered fill or cash movement that states another time than its original flags its account."),
 
     // Copies and limits.
     DISMISSALS_END_NO_LATER_GAP(V5, "A dismissal does not end a gap or a recovery that opened after it was given."),

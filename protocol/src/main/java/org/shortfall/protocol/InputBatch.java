@@ -25,6 +25,11 @@ public record InputBatch(long origin, long request, long batchId, ByteBuffer bod
         this(origin, request, NO_BATCH, body);
     }
 
+    /** The id under which a batch's {@link Comparisons} are journaled. It also leads from that id back to the batch's. */
+    public static long ofComparisons(long batchId) {
+        return batchId == NO_BATCH ? NO_BATCH : ~batchId;
+    }
+
     public int sizeBytes() {
         return body.remaining();
     }

@@ -143,13 +143,16 @@ record Service(
             caller.fail(Failure.invalid("the batch is over the limit of " + Wire.MAX_BATCH_BYTES + " bytes"));
             return Optional.empty();
         }
-        Reply<Applied> applied = comparer.before(reply.after(whole -> progress.withLatest(
-                reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
+        long batchId = turnedDown.isEmpty() ? batch : turnedDown.idOf(given, batch);
+        Reply<Applied> applied = comparer.before(
+                batchId,
+                reply.after(whole -> progress.withLatest(
+                        reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
         return Optional.of(new Submissions.Call(
                 encoded,
                 connection,
                 Priority.of(body, clock.wallNs()),
-                turnedDown.isEmpty() ? batch : turnedDown.idOf(given, batch),
+                batchId,
                 withAnswers,
                 applied,
                 caller::isWithdrawn));

@@ -22,6 +22,7 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.SettledRange;
 import org.shortfall.protocol.NameSpace;
@@ -31,6 +32,7 @@ import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
 
 /** Whatever becomes of a node's fill index, its verdicts are right or say that it could not compare. */
 class FillIndexTest {
@@ -104,6 +106,40 @@ class FillIndexTest {
             assertThat(resend(1).outcomes()).containsExactly(DUPLICATE, DUPLICATE);
             assertThat(resend(2).outcomes()).containsExactly(DUPLICATE, CONFLICT);
         });
+    }
+
+    /** The copies come together, as when the index is slow, and then once more. */
+    @Test
+    void aBustThatIsLookedUpIsNoDuplicateOfItself() {
+        Scenario.play(1, played -> {
+            scenario = played;
+            saveFillsUntilTheFirstLeaveMemory();
+            FillBust bust = new FillBust("busts", 1, old(1, 1));
+            Records body = new Records(5, List.of(old(0, 1), new FillBust("busts", 0, old(2, 9)), bust, bust));
+
+            List<Outcome> once = List.of(DUPLICATE, REFUSED, SAVED, DUPLICATE);
+
+            assertThat(sendCopies(body, 7, played.a, played.b)).containsOnly(once);
+            assertThat(sendCopies(body, 7, played.c)).containsOnly(once);
+            assertThat(sendCopies(body, 8, played.a)).containsOnly(List.of(DUPLICATE, REFUSED, DUPLICATE, DUPLICATE));
+        });
+    }
+
+    private List<List<Outcome>> sendCopies(Records body, long batch, Machine... machines) {
+        List<List<Outcome>> outcomes = new ArrayList<>();
+        for (Machine machine : machines) {
+            machine.call(service -> service.submit(
+                    body,
+                    ShardService.NO_CONNECTION,
+                    batch,
+                    true,
+                    false,
+                    Reply.of(
+                            receipt -> outcomes.add(List.of(receipt.outcomes())),
+                            failure -> fail(failure.toString()))));
+        }
+        scenario.simulation.await("the receipts", () -> outcomes.size() == machines.length);
+        return outcomes;
     }
 
     /** The first two fills, by the shard's ids, with this quantity in the second. */

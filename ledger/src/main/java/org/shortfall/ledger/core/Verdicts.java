@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.payouts.HoldingChecks;
 import org.shortfall.ledger.names.Names;
+import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 
 /** What each input of one body did, and which account it named. */
@@ -27,6 +28,7 @@ public final class Verdicts {
     private final Map<Integer, String> reasons = new ConcurrentSkipListMap<>();
     private final SortedMap<Integer, Question> questions = new TreeMap<>();
     private final List<Long> heldDeliveries = new ArrayList<>(0);
+    private List<Input> compared = List.of();
     private boolean checksOtherAccounts;
     private @Nullable IntPredicate savedBefore;
     private long number;
@@ -70,6 +72,15 @@ public final class Verdicts {
 
     public void setNumber(long given) {
         number = given;
+    }
+
+    /** The inputs, if the body only compared those of an earlier one with their originals. */
+    public List<Input> compared() {
+        return compared;
+    }
+
+    public void setCompared(List<Input> inputs) {
+        compared = inputs;
     }
 
     /** Which inputs were saved. It follows a worker's later word, and keeps nothing else alive. */

@@ -17,6 +17,7 @@ public enum Wording {
     // What a report said.
     TRADE("%s at %s"),
     TRADE_IN_BOOK("%s at %s in book %s"),
+    AT_ANOTHER_TIME("%s, dated %s: the original has the same figures and another time"),
     CASH("cash of %s %s"),
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),

@@ -55,7 +55,7 @@ public final class Identities {
     /** The same for an input that may state its time. */
     public IdentityMatch judge(int source, long sequence, long fingerprint, StatedTime stated) {
         IdentityMatch seen = judge(source, sequence, fingerprint);
-        return seen == IdentityMatch.SAME && isAtAnotherTime(source, sequence, stated) ? IdentityMatch.DIFFERENT : seen;
+        return seen == IdentityMatch.SAME ? byTime(source, sequence, stated) : seen;
     }
 
     /** For an original that a fill index has found. */
@@ -65,8 +65,11 @@ public final class Identities {
                 && !stated.differsFrom(saved.timeNs());
     }
 
-    public boolean isAtAnotherTime(int source, long sequence, StatedTime stated) {
-        return stated.timeNs() != Original.NO_TIME && stated.differsFrom(timeNs(source, sequence));
+    /** For an input whose content is its original's. */
+    public IdentityMatch byTime(int source, long sequence, StatedTime stated) {
+        return stated.timeNs() != Original.NO_TIME && stated.differsFrom(timeNs(source, sequence))
+                ? IdentityMatch.REDATED
+                : IdentityMatch.SAME;
     }
 
     /** Whether this was among the latest inputs that the shard saved. It still knows those once their source is closed. */

@@ -4,6 +4,8 @@ package org.shortfall.ledger.identity;
 public enum IdentityMatch {
     NEW,
     SAME,
+    /** The content is the same, and the stated time is not. */
+    REDATED,
     DIFFERENT,
     /** The number is known only from another shard, or from a settled range. */
     ELSEWHERE,

@@ -192,14 +192,14 @@ public final class KeptReports implements Section {
                 && isInEffect.test(RuleChange.REFUSED_TRADES_FLAGGED);
     }
 
-    /** Follows the saving of a new trade, whose figures have this fingerprint. */
+    /** Follows the saving of a new trade or amendment, whose figures have this fingerprint. */
     public void noteIfLate(ExecutionId id, long figures) {
         if (mayBeDroppedSoon(logKey(id))) {
             late.add(fingerprint(id, figures));
         }
     }
 
-    /** Whether the trade was lately saved under a date that has been dropped since. */
+    /** Whether it was lately saved under a date that has been dropped since. */
     public boolean wasDroppedWithItsDate(ExecutionId id, long figures) {
         return logKey(id) < floor && late.has(fingerprint(id, figures));
     }

@@ -168,6 +168,7 @@ public final class RecordsApplier {
     }
 
     void apply(Comparisons comparisons, Verdicts verdicts) {
+        verdicts.setCompared(comparisons.inputs());
         for (int i = 0; i < comparisons.inputCount(); i++) {
             state.progress.nextInput();
             Input input = comparisons.inputs().get(i);

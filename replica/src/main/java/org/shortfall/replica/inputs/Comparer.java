@@ -9,6 +9,7 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.HeldDeliveries;
+import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.index.FillIndex;
@@ -19,11 +20,11 @@ import org.shortfall.replica.index.FillIndex;
  */
 public record Comparer(
         FillIndex index, Submissions submissions, ReplicaState progress, Executor sequencer, Clock clock) {
-    public Reply<Applied> before(Reply<Applied> reply) {
-        return reply.after(receipt -> compareWithOriginals(receipt, reply));
+    public Reply<Applied> before(long batchId, Reply<Applied> reply) {
+        return reply.after(receipt -> compareWithOriginals(batchId, receipt, reply));
     }
 
-    private void compareWithOriginals(Applied receipt, Reply<Applied> reply) {
+    private void compareWithOriginals(long batchId, Applied receipt, Reply<Applied> reply) {
         Consumer<Applied> next = compared -> bookHeldDeliveries(compared, reply);
         if (receipt.questions().isEmpty()) {
             next.accept(receipt);
@@ -35,7 +36,10 @@ public record Comparer(
                 reply.after(found -> inquiry.compare(found)
                         .ifPresentOrElse(
                                 comparisons -> journal(
-                                        comparisons, reply, (second, ledger) -> inquiry.receipt(second, ledger, next)),
+                                        comparisons,
+                                        InputBatch.ofComparisons(batchId),
+                                        reply,
+                                        (second, ledger) -> inquiry.receipt(second, ledger, next)),
                                 () -> next.accept(inquiry.receipt()))));
     }
 
@@ -47,15 +51,16 @@ public record Comparer(
         }
         journal(
                 new HeldDeliveries(receipt.heldDeliveries()),
+                InputBatch.NO_BATCH,
                 reply,
                 (second, ledger) -> receipt.moveTo(
                         second.tag(), second.heldDeliveries(), ledger, later -> bookHeldDeliveries(later, reply)));
     }
 
-    private void journal(Body body, Reply<Applied> reply, BiConsumer<Applied, Ledger> then) {
+    private void journal(Body body, long batchId, Reply<Applied> reply, BiConsumer<Applied, Ledger> then) {
         byte[] encoded = body.encode();
         Reply<Applied> applied =
                 reply.after(second -> progress.withLatest(reply, ledger -> then.accept(second, ledger)));
-        sequencer.execute(() -> submissions.add(encoded, applied, clock.monotonicNs()));
+        sequencer.execute(() -> submissions.add(encoded, batchId, applied, clock.monotonicNs()));
     }
 }

@@ -73,16 +73,11 @@ public final class Submissions {
 
     /** For a body of the node's own making. */
     public void add(byte[] body, Reply<Applied> reply, long nowNs) {
-        add(
-                new Call(
-                        body,
-                        ShardService.NO_CONNECTION,
-                        Priority.LIVE,
-                        InputBatch.NO_BATCH,
-                        false,
-                        reply,
-                        () -> false),
-                nowNs);
+        add(body, InputBatch.NO_BATCH, reply, nowNs);
+    }
+
+    void add(byte[] body, long batchId, Reply<Applied> reply, long nowNs) {
+        add(new Call(body, ShardService.NO_CONNECTION, Priority.LIVE, batchId, false, reply, () -> false), nowNs);
     }
 
     void add(Call call, long nowNs) {

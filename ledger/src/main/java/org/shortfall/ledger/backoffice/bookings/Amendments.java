@@ -210,7 +210,7 @@ final class Amendments {
         int source = names.sources().id(fill.source());
         return switch (identities.judge(source, fill.sequence(), bookings.fingerprint(fill))) {
             case NEW -> new Missing();
-            case SAME, DIFFERENT ->
+            case SAME, REDATED, DIFFERENT ->
                 bookings.asSaved(source, atItsOwnTime(source, fill)) instanceof Fill saved
                                 && bookings.couldHavePlaced(saved)
                         ? new Found(Kept.Root.of(saved), Rank.ORIGINAL)

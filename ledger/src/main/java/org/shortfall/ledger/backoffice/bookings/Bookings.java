@@ -102,11 +102,10 @@ public final class Bookings {
         }
         if (seen != IdentityMatch.NEW) {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
-            return seen == IdentityMatch.DIFFERENT
-                            && !identities.isAtAnotherTime(source, sequence, stated)
-                            && asSaved(source, fill) != null
-                    ? Verdict.DUPLICATE
-                    : repeats.of(seen, fill.id(), fingerprint, fill);
+            if (seen == IdentityMatch.DIFFERENT && asSaved(source, fill) != null) {
+                seen = identities.byTime(source, sequence, stated);
+            }
+            return repeats.of(seen, fill.id(), fingerprint, fill);
         }
         if (instruments.refusesTrade(instrument, price)) {
             return instruments.tradeRefusal(instrument);

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import java.time.Instant;
 import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -21,11 +22,14 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
 
 /** The verdicts on inputs whose identity is taken, and on amendments whose original is not at hand. */
 public final class Repeats {
     private static final String NOT_COMPARED = "could not compare it with the original, which the shard no longer has";
+    private static final String AT_ANOTHER_TIME =
+            "it was saved before with another time: if it is a new one, send it under a new number";
 
     private final Sections state;
     private final Identities identities;
@@ -40,6 +44,7 @@ public final class Repeats {
         return switch (seen) {
             case NEW -> throw new IllegalArgumentException(id + " is no repeat");
             case SAME -> Verdict.DUPLICATE;
+            case REDATED -> redated(id, input);
             case DIFFERENT -> conflict(id, input);
             case ELSEWHERE ->
                 state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
@@ -107,6 +112,14 @@ public final class Repeats {
             state.doubts.raise(accountOf(input), reason(Reason.Cause.UNCHECKED_REPEAT, id, input));
         }
         return new Verdict(Outcome.DUPLICATE, NOT_COMPARED);
+    }
+
+    /** Its time is no part of its content, so it is a duplicate. But its source's numbers may have started again. */
+    private Verdict redated(NumberedId id, Input.ForAccount input) {
+        StoredReason reason = reason(Reason.Cause.UNCHECKED_REPEAT, id, input);
+        Instant time = Times.toInstant(stated(input).timeNs());
+        state.doubts.raise(accountOf(input), reason.withDetail(Wording.AT_ANOTHER_TIME, reason.detail(), time));
+        return new Verdict(Outcome.DUPLICATE, AT_ANOTHER_TIME);
     }
 
     private int accountOf(Input.ForAccount input) {

@@ -121,7 +121,7 @@ public final class Reports {
             return isRepeat ? Verdict.DUPLICATE : repeats.conflict(id, execution);
         }
         if (kept.wasDroppedWithItsDate(id, bookings.fingerprint(execution))) {
-            return Verdict.refused("trade date " + id.tradeDate() + " is too old: " + ExecutionId.SAVED_BEFORE);
+            return droppedWithItsDate(id);
         }
         requireRoom(id, execution);
         int instrument = bookings.instrumentOf(execution);
@@ -143,6 +143,10 @@ public final class Reports {
         }
         dropSurplusDate();
         return Verdict.SAVED;
+    }
+
+    private static Verdict droppedWithItsDate(ExecutionId id) {
+        return Verdict.refused("trade date " + id.tradeDate() + " is too old: " + ExecutionId.SAVED_BEFORE);
     }
 
     /** Whatever else is said under this date then finds the trade. */
@@ -289,10 +293,14 @@ public final class Reports {
                     ? repeats.conflict(id, amendment)
                     : Verdict.ofIdentity(seen, names.sources(), source);
         }
+        if (id instanceof ExecutionId text && kept.wasDroppedWithItsDate(text, content)) {
+            return droppedWithItsDate(text);
+        }
         requireRoom(id, amendment);
         requireRoom(amendment.target(), amendment);
         Verdict verdict = amendments.take(progress.position(), amendment, content);
         if (verdict.outcome() == Outcome.SAVED && id instanceof ExecutionId text) {
+            kept.noteIfLate(text, content);
             strays.afterSaved(text);
         } else if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
             identities.save(
