@@ -26,7 +26,7 @@ before any report is saved, loses its store while it is away, and is checked whe
 for a time after seeds 6788 and 7831 failed. [That bug](bugs/store-lost-as-new-numbering-is-resent.md) is fixed, and the model is as it first was.
 It found `lost-store-taken-for-new-day` and `reset-before-any-report`.
 
-A well-behaved venue may be flagged if a Logon began a new numbering, no shard heard more of it, and the next Logon was past the old numbers. That is just like two new numberings.
+A well-behaved venue may be flagged if a Logon began a new numbering, no shard heard of it, and the next Logon was past the old numbers. That is just like two new numberings.
 The test allows that for at most 1% of accounts. For the same reason, a Logon that brings a new numbering's first reports is given 2 s before the next fault.
 
 ## Runs

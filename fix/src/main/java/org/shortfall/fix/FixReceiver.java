@@ -64,7 +64,7 @@ final class FixReceiver {
         config = parts.config();
         engine = parts.engine();
         store = parts.store();
-        last = new Earlier(0, true, false, store.saved(), List.of());
+        last = new Earlier(Earlier.FROM_FILE, true, false, store.saved(), List.of());
     }
 
     void onMessage(FixConnection from, String text) throws InterruptedException {
@@ -270,7 +270,7 @@ final class FixReceiver {
                 all.add(own);
             } else if (latest.state() == SessionProgress.State.OPENING && !isHere) {
                 // Another node may only be dialling too.
-                all.add(new Earlier(latest.connection(), false, false, Bookmark.NEW, List.of()));
+                all.add(new Earlier(latest.connection(), false, false, Bookmark.NEW, List.of(), latest.logonNumber()));
             } else if (!last.continues().contains(latest.connection()) && !isOver(latest, copies)) {
                 boolean isOurs = isHere || !answers.isKnownEverywhere(latest.connection());
                 all.add(new Earlier(

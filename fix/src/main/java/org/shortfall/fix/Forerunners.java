@@ -32,12 +32,20 @@ final class Forerunners {
             Bookmark bookmark,
             List<Long> continues,
             int logonNumber) {
+        /** Stands for the connection in the node's own file, which does not name it. */
+        static final long FROM_FILE = 0;
+
         Earlier(long connection, boolean isOurs, boolean hasLoggedOut, Bookmark bookmark, List<Long> continues) {
             this(connection, isOurs, hasLoggedOut, bookmark, continues, 0);
         }
 
         boolean isOpen() {
             return !bookmark.loggedOut();
+        }
+
+        /** The journal has no more than its Logon, or with no number its call. Yet it may have brought reports before its node died. */
+        boolean isOpening() {
+            return bookmark.next() == 1 && connection != FROM_FILE;
         }
     }
 
@@ -61,11 +69,25 @@ final class Forerunners {
         this.logonNumber = reset ? 1 : logonNumber;
         basis = earlier.reversed().stream()
                 .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber && !hasGoneFurther(each))
+                .filter(each -> !each.isOpening() && !isOver(each))
                 .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
         if (basis == null || basis.bookmark.next() == 1) {
             onNewNumbering();
         }
+        // A counterparty that had no answer may use the number again.
+        takeUp(each -> each.isOpening() && this.logonNumber > 1 && each.logonNumber == logonNumber);
+    }
+
+    /** Whether it logged out, and a connection that was only opening has begun another numbering since. */
+    private boolean isOver(Earlier one) {
+        return one.hasLoggedOut
+                && earlier.stream().anyMatch(other -> other.isOpening() && other.logonNumber != 0 && other.logonNumber < one.bookmark.next());
+    }
+
+    /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this numbering. */
+    void onNoReports(int first, int to) {
+        takeUp(each -> each.isOpening() && first < logonNumber && (each.logonNumber == 0 || (first <= each.logonNumber && each.logonNumber < to)));
     }
 
     /** Whether a connection that went on from this one's last report has used the Logon's number already. */
@@ -102,7 +124,13 @@ final class Forerunners {
     void onSameNumbering() {
         if (basis != null) {
             Landmark proved = basis.bookmark.landmark();
+            // The node's own file may be further on with a connection than the journal is.
+            takeUp(each -> each.isOpening()
+                    && each.isOurs
+                    && basis.connection == Earlier.FROM_FILE
+                    && each.logonNumber < basis.bookmark.next());
             takeUp(each -> each.bookmark.next() <= logonNumber
+                    && !(each.isOpening() && each.logonNumber != 0)
                     && (each.bookmark.landmark().isKnown()
                             ? each.bookmark.landmark().equals(proved)
                             : (!proved.isKnown() && !isRenumberedSince(each)) || each.bookmark.next() == 1));

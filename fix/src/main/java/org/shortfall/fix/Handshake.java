@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress.State;
+import quickfix.field.ResetSeqNumFlag;
 
 /**
  * A connection until its Logons are exchanged. The node's own Logon waits until the shards know of the connection, or a
@@ -123,6 +124,11 @@ final class Handshake {
                 scheduler.monotonicNs(),
                 cameNs,
                 OptionalLong.empty(),
-                0));
+                logonNumber()));
+    }
+
+    /** Zero while a Logon that was dialled has no answer. */
+    private int logonNumber() {
+        return held.isEmpty() ? 0 : held.getFirst().flag(ResetSeqNumFlag.FIELD) ? 1 : held.getFirst().number();
     }
 }

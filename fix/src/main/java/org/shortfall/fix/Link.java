@@ -160,7 +160,9 @@ final class Link {
             numbering.onGapFill(message.number(), message.number(NewSeqNo.FIELD));
         } else {
             numbering.onAdmin(message.number());
-            if (!isResent) {
+            if (isResent) {
+                forerunners.onNoReports(message.number(), message.number() + 1);
+            } else {
                 takeAdmin(message);
             }
         }
@@ -375,7 +377,8 @@ final class Link {
         }
 
         @Override
-        public void onSkipped(int count) {
+        public void onSkipped(int count, int first, int to) {
+            forerunners.onNoReports(first, to);
             parts.counts.add(parts.config, Incident.GAP_FILL);
             LOG.warn("{} skips {} that never arrived", sender, Numbering.messages(count));
         }

@@ -30,8 +30,12 @@ final class Numbering {
         /** Whether a resent report has shown the numbering to be that of some earlier connection, as of a second copy. */
         boolean isKnownNumbering();
 
-        /** The counterparty won't resend this many messages that never arrived. Mostly they were heartbeats. */
-        void onSkipped(int count);
+        /**
+         * The counterparty won't resend this many messages that never arrived. Mostly they were heartbeats.
+         *
+         * @param to past the last of them
+         */
+        void onSkipped(int count, int first, int to);
 
         /** There is reason to think that reports are gone. {@code number} is where in the numbering. */
         void onLoss(int number, String cause);
@@ -380,7 +384,7 @@ final class Numbering {
             recovery.firstUnshown = Math.min(recovery.firstUnshown, firstUnconfirmed);
         }
         if (skipped > 0) {
-            listener.onSkipped(skipped);
+            listener.onSkipped(skipped, first, to);
             if (reset || unexplained > 0) {
                 listener.onLoss(first, "it would not resend %s, from %d".formatted(messages(skipped), first));
             } else {

@@ -49,7 +49,7 @@ class NumberingTest {
             }
 
             @Override
-            public void onSkipped(int count) {}
+            public void onSkipped(int count, int first, int to) {}
 
             @Override
             public void onLoss(int number, String cause) {

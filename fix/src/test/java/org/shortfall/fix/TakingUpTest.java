@@ -101,9 +101,9 @@ class TakingUpTest {
 
     @Test
     @ExpectedToFail(
-            value = "A connection that dies just after it began a new numbering is taken for a loss",
+            value = "A dialled connection that dies just after it began a new numbering is taken for a loss",
             withExceptions = AssertionError.class)
-    void aNewNumberingThatGoesOnAfterACutIsNoLoss() {
+    void aDialledNewNumberingThatGoesOnAfterACutIsNoLoss() {
         Earlier yesterdays = new Earlier(1, true, true, new Bookmark(5, 5, new Landmark(3, 7), true), List.of());
         Earlier cut = new Earlier(2, true, false, Bookmark.UNKNOWN, List.of());
         Forerunners next = new Forerunners(List.of(yesterdays, cut), 9, false);

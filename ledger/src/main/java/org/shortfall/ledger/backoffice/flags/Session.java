@@ -122,8 +122,9 @@ final class Session {
                 noteGrowth();
             }
         }
-        if (!any(Connection::isWhole)) {
-            first(each -> each.mayHaveSentAt(nowNs)).ifPresent(oldest -> {
+        if (!any(Connection::isWhole) && any(each -> each.mayHaveSentAt(nowNs))) {
+            // An older Logon may have been answered by a node that has just died.
+            first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0)).ifPresent(oldest -> {
                 oldest.standing = Standing.WHOLE;
                 oldest.provedNs = Math.max(oldest.provedNs, Math.min(oldest.openedNs, oldest.heardNs));
             });
