@@ -6,3 +6,5 @@
 - **Fix:** The bookmark stays before a Logon's gap until the numbering has been checked.
 - **Test:** `NumberingTest.aGapFillIsJudgedByTheNextConnectionIfThisOneLeavesTheCheckUnanswered` and `soItIsIfTheConnectionEndsBeforeTheNumberingIsChecked`.
 - **Cost:** After such a break the gap is asked for once more.
+- **First form:** It held the bookmark back after every Logon, and not only after one with a gap. With it, seed 8953 of the well-behaved venue was flagged falsely, by an older fault that the other timing happened to reach:
+  each shard was down for one of two connections, so the second never knew of the first, and a Logout and a new numbering came within the first's lease. That seed passes now, but nothing was done about that fault.

@@ -82,12 +82,16 @@ final class Forerunners {
     /** Whether it logged out, and a connection that was only opening has begun another numbering since. */
     private boolean isOver(Earlier one) {
         return one.hasLoggedOut
-                && earlier.stream().anyMatch(other -> other.isOpening() && other.logonNumber != 0 && other.logonNumber < one.bookmark.next());
+                && earlier.stream()
+                        .anyMatch(other ->
+                                other.isOpening() && other.logonNumber != 0 && other.logonNumber < one.bookmark.next());
     }
 
     /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this numbering. */
     void onNoReports(int first, int to) {
-        takeUp(each -> each.isOpening() && first < logonNumber && (each.logonNumber == 0 || (first <= each.logonNumber && each.logonNumber < to)));
+        takeUp(each -> each.isOpening()
+                && first < logonNumber
+                && (each.logonNumber == 0 || (first <= each.logonNumber && each.logonNumber < to)));
     }
 
     /** Whether a connection that went on from this one's last report has used the Logon's number already. */

@@ -129,6 +129,10 @@ final class Handshake {
 
     /** Zero while a Logon that was dialled has no answer. */
     private int logonNumber() {
-        return held.isEmpty() ? 0 : held.getFirst().flag(ResetSeqNumFlag.FIELD) ? 1 : held.getFirst().number();
+        return held.isEmpty()
+                ? 0
+                : held.getFirst().flag(ResetSeqNumFlag.FIELD)
+                        ? 1
+                        : held.getFirst().number();
     }
 }

@@ -75,7 +75,8 @@ class RenumberingTest {
     }
 
     private void assertFlagged() {
-        assertThat(ACCOUNTS).allMatch(account -> shardOf(account).margin(account).incomplete());
+        assertThat(ACCOUNTS)
+                .allMatch(account -> shardOf(account).margin(account).incomplete());
     }
 
     @ParameterizedTest
@@ -135,7 +136,8 @@ class RenumberingTest {
 
     @Test
     @ExpectedToFail(
-            value = "A call whose node dies as it is answered passes for a standby's if another node logs on within its lease",
+            value =
+                    "A call whose node dies as it is answered passes for a standby's if another node logs on within its lease",
             withExceptions = AssertionError.class)
     void aNewNumberingJustAfterAnotherNodesCallWasAnsweredIsALoss() {
         endADay();

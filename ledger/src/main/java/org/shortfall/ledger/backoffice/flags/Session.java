@@ -124,10 +124,11 @@ final class Session {
         }
         if (!any(Connection::isWhole) && any(each -> each.mayHaveSentAt(nowNs))) {
             // An older Logon may have been answered by a node that has just died.
-            first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0)).ifPresent(oldest -> {
-                oldest.standing = Standing.WHOLE;
-                oldest.provedNs = Math.max(oldest.provedNs, Math.min(oldest.openedNs, oldest.heardNs));
-            });
+            first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0))
+                    .ifPresent(oldest -> {
+                        oldest.standing = Standing.WHOLE;
+                        oldest.provedNs = Math.max(oldest.provedNs, Math.min(oldest.openedNs, oldest.heardNs));
+                    });
         }
         if (!any(each -> each.isWhole() && each.isConnectedAt(nowNs))) {
             first(each -> each.standing == Standing.UNPROVEN && each.hasCaughtUp)
