@@ -5,7 +5,6 @@ Testers (models) showed each. Their scripts in faults/ still fail. No change was
 | Script | It looks just like | What closing it would cost |
 |---|---|---|
 | `load_in_several_calls_unflagged` | The whole load of an account that really is short | A flag on every account that is opened by one call. `LoadNotices` gives the sign |
-| `delayed_request_undoes_a_change` | A new request on a pooled connection that had been idle | Dating a request from its connection's last reply would refuse ordinary changes from any pool. Only the caller can date it |
 | `killed_while_dialling_flags` | A venue that answered the Logon and sent fills to the node as it died | Silence about those fills, if its numbers are then reset |
 
 Three more were listed here, and have since been mended: [two sources](one-trade-under-two-sources.md), [a venue that answers no probe](venue-that-answers-no-probe.md) and [a full shard](full-shard-flags-nobody.md).

@@ -51,6 +51,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Metrics metrics;
     private final Pauses pauses;
     private final ArrayDeque<HttpObject> waiting = new ArrayDeque<>();
+    private final long openedNs = System.nanoTime();
+    private boolean isUsed;
     private Phase phase = Phase.READING;
     private long phaseSinceNs = System.nanoTime();
     private @Nullable Exchange exchange;
@@ -152,8 +154,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         method = head.method();
         mayChunk = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
         keepAlive = mayChunk && HttpUtil.isKeepAlive(head);
-        Exchange begun = new Exchange(
-                head, new HttpCaller(channel, pauses.earliestArrivalNs(phaseSinceNs), phaseSinceNs), router, bodyRoom);
+        long arrivedNs = pauses.earliestArrivalNs(phaseSinceNs);
+        // A connection is opened for its first request, which a proxy may have held up since. A pool's lie idle between
+        // later ones.
+        long sinceNs = isUsed || arrivedNs - openedNs < 0 ? arrivedNs : openedNs;
+        isUsed = true;
+        Exchange begun =
+                new Exchange(head, new HttpCaller(channel, sinceNs, arrivedNs, phaseSinceNs), router, bodyRoom);
         exchange = begun;
         if (!HttpUtil.is100ContinueExpected(head)) {
             return;

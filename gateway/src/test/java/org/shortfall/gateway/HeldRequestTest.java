@@ -1,0 +1,98 @@
+package org.shortfall.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A proxy has opened a connection, and holds back a request whose caller has given up. */
+@Timeout(120)
+class HeldRequestTest {
+    private static final long HELD_MS = 2_000;
+
+    @TempDir
+    static Path folder;
+
+    private static HttpCluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new HttpCluster(folder.resolve("cluster"), 1, false);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void itDoesNotUndoALaterChange() throws Exception {
+        try (Socket held = connect()) {
+            changeLater("ELM");
+
+            assertThat(post(held, "instruments", "[{'instrument':'ELM','long_rate':'0.3'}]"))
+                    .isEqualTo(503);
+        }
+        assertThat(cluster.read("/v1/instruments").toString()).contains("0.57");
+    }
+
+    @Test
+    void aConnectionThatWasOnlyOpenedEarlyChangesAnythingElse() throws Exception {
+        cluster.save("/v1/instruments", "[{'instrument':'ASH','kind':'stock','price':'10','feed':'manual'}]");
+        try (Socket terms = connect();
+                Socket undated = connect()) {
+            changeLater("OAK");
+
+            assertThat(post(terms, "instruments", "[{'instrument':'ASH','long_rate':'0.3'}]"))
+                    .isEqualTo(200);
+            assertThat(post(undated, "marks", "[{'instrument':'ASH','price':'11'}]"))
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a request that is held up on a connection which has been used before undoes a later change",
+            withExceptions = AssertionError.class)
+    void norOnAConnectionFromAPool() throws Exception {
+        try (Socket held = connect()) {
+            post(held, "instruments", "[{'instrument':'YEW','kind':'stock','price':'10'}]");
+            changeLater("FIR");
+
+            assertThat(post(held, "instruments", "[{'instrument':'FIR','long_rate':'0.3'}]"))
+                    .isEqualTo(503);
+        }
+    }
+
+    private static void changeLater(String stock) throws Exception {
+        Thread.sleep(HELD_MS);
+        cluster.save(
+                "/v1/instruments", "[{'instrument':'" + stock + "','kind':'stock','price':'10','long_rate':'0.57'}]");
+    }
+
+    private static Socket connect() throws IOException {
+        URI node = cluster.request("a1", "/", "").build().uri();
+        return new Socket(node.getHost(), node.getPort());
+    }
+
+    /** Returns the status. Single quotes in the body stand for double ones. */
+    private static int post(Socket socket, String path, String body) throws IOException {
+        socket.getInputStream().skipNBytes(socket.getInputStream().available());
+        socket.getOutputStream()
+                .write(("POST /v1/" + path
+                                + " HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer admin\r\nContent-Length: "
+                                + body.length() + "\r\n\r\n" + body.replace('\'', '"'))
+                        .getBytes(UTF_8));
+        String start = new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+        return Integer.parseInt(start.substring("HTTP/1.1 ".length()));
+    }
+}
