@@ -1,8 +1,8 @@
 # A merger crossed with its buyer's change of symbol
 
-- **Found by:** the wide weeks of `AnyOrderTest`, which a model wrote (seeds -38043 and -38693).
+- **Found by:** the wide weeks of `AnyOrderTest`, which a model wrote (seeds -38043, -38693 and -92320).
 - **How it showed:** A late merger under the buyer's former symbol was refused with no flag, or with `effective` was taken for the reuse of a ticker. An early one under the new symbol was taken for a plain change, and the buyer's own change for the merger: 60 shares for 100.
 - **Cause:** A row of `symbol-changes` means one of three things, by what its new name means as it arrives.
-- **Fix:** The shard keeps when each stock was last renamed. The late row is refused, and flags the target. The crossed pair flags both stocks.
+- **Fix:** The shard keeps when each stock was last renamed. The late row is refused, and flags the target. The crossed pair flags both stocks, also if the second row is refused.
 - **Test:** `ActionOrderTest.aLateMergerUnderItsBuyersFormerSymbolIsRefusedAndFlagged` and `aMergerThatCameBeforeItsBuyersNewSymbolFlagsBothStocks`.
 - **What failed:** Flagging every merger into a newly renamed buyer. A buyer often takes a new symbol on the day, so the flag now also needs a split of the buyer that could have been a ratio.

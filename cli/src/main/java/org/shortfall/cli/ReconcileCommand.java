@@ -124,7 +124,7 @@ final class ReconcileCommand extends Subcommand {
             throw new InvalidInputException(
                     found + ". The breaks of " + TextTable.printable(String.join(", ", heldBack))
                             + " are held back, as the statement may allow for a later bust or correction, or lack a recent dividend,"
-                            + " or is from before a merger or a change of terms: reconcile a later statement");
+                            + " or is from before a merger, a settlement or a change of terms: reconcile a later statement");
         } else if (!apply && count > 0) {
             throw new InvalidInputException(found + "; --apply would book them");
         }

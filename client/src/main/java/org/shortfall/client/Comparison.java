@@ -56,6 +56,7 @@ final class Comparison {
     private final Function<String, Article> articles;
     private final boolean withCash;
     private final boolean toAdjust;
+    private final boolean isInexact;
     private final SortedMap<String, BigDecimal> bookedCash;
     private final List<Break> breaks = new ArrayList<>(0);
     private final List<OfPosition> positions = new ArrayList<>(0);
@@ -89,6 +90,7 @@ final class Comparison {
         this.articles = articles;
         this.dividends = dividends;
         this.toAdjust = toAdjust;
+        this.isInexact = isInexact;
         withCash = !stated.cash().isEmpty();
         bookedCash = new TreeMap<>(booked.cash());
         Map<Key, Sides> holdings = new LinkedHashMap<>();
@@ -147,9 +149,11 @@ final class Comparison {
         return cash;
     }
 
-    /** As many as one adjustment takes. The next statement finds the rest. */
+    /** As many as one adjustment takes. The next statement finds the rest, and all of them if they may have been other amounts at the cut-off. */
     List<Accrual> paidDividends() {
-        return paidDividends.subList(0, Math.min(paidDividends.size(), StatementAdjustment.MAX_LINES));
+        return isInexact
+                ? List.of()
+                : paidDividends.subList(0, Math.min(paidDividends.size(), StatementAdjustment.MAX_LINES));
     }
 
     private Key keyOf(String book, String instrument, boolean byBook) {
@@ -162,7 +166,9 @@ final class Comparison {
             booked = booked.add(lot.quantity());
         }
         BigDecimal stated = sides.stated == null ? ZERO : sides.stated.quantity();
-        boolean agrees = booked.compareTo(stated) == 0;
+        // With no cash to make up for it, taking out a holding would also take out what it turns into.
+        boolean isGone = !withCash && stated.signum() == 0;
+        boolean agrees = booked.compareTo(stated) == 0 || (isGone && key.article.use() == Use.EXPIRED);
         Future future = key.article.future();
         Long statedPrice = sides.stated == null ? null : sides.stated.price();
         if (future != null && statedPrice == null && stated.signum() != 0 && (withCash || (toAdjust && !agrees))) {
@@ -190,7 +196,9 @@ final class Comparison {
                     future == null ? later.cash() : later.cash().add(future.notional(later.quantity(), price)),
                     BigDecimal::add));
         } else if (!agrees) {
-            heldBack |= !sides.amendments.isEmpty() || key.article.use() == Use.MERGED;
+            heldBack |= !sides.amendments.isEmpty()
+                    || key.article.use() == Use.MERGED
+                    || (isGone && key.article.use() == Use.ENDING);
             breaks.add(new Break(
                     account, key.book, key.article.name(), "", Decimals.shortest(booked), Decimals.shortest(stated)));
             if (toAdjust) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.backoffice.openings.Loads.Load;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
@@ -22,6 +23,7 @@ import org.shortfall.ledger.backoffice.statements.LaterPostings;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.instruments.FrozenMarket;
+import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.ByAccount;
@@ -31,6 +33,7 @@ import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -213,6 +216,27 @@ public final class FrozenHoldings {
         return names.instruments().survivor(names.instruments().idAt(name, cutOffNs)) == id ? name : "";
     }
 
+    /** A settlement is dated by its arrival, which is often the morning after a statement that has it. */
+    private Use useOfHeld(int id, Terms terms) {
+        Settlement settlement = adjustments.getOrDefault(id, Adjustment.NONE).settlement();
+        if (terms.expiryDay() == Terms.NO_EXPIRY) {
+            return settlement == null ? Use.HELD : Use.ENDING;
+        } else if (terms.expiryDay() > JournalDays.dayAt(cutOffNs)) {
+            return Use.HELD;
+        } else if (settlement != null) {
+            return settlement.awaitsDeliveries() ? Use.ENDING : Use.EXPIRED;
+        }
+        boolean isInTheMoney = terms.kind().isOption()
+                && market.isListed(terms.underlying())
+                && Rules.inTheMoney(
+                                terms,
+                                Rules.delivered(
+                                        terms,
+                                        market.listing(terms.underlying()).mark()))
+                        > 0;
+        return isInTheMoney || terms.kind() == Kind.BOND ? Use.ENDING : Use.HELD;
+    }
+
     private Article article(int id, LaterPostings later) {
         // No statement can name an id that is only another's alias, or was merged into another.
         String name = names.instruments().survives(id) ? nameAtCutOff(id) : "";
@@ -223,7 +247,7 @@ public final class FrozenHoldings {
             return new Article(names.instruments().idAt(then, cutOffNs) == id ? then : "", Use.MERGED, null, null);
         }
         Terms terms = market.listing(id).terms();
-        Use use = later.wasSettled(id) ? Use.SETTLED : terms.kind() == Kind.FX ? Use.CURRENCY : Use.HELD;
+        Use use = later.wasSettled(id) ? Use.SETTLED : terms.kind() == Kind.FX ? Use.CURRENCY : useOfHeld(id, terms);
         if (terms.kind() != Kind.FUTURE) {
             return new Article(name, use, null, use == Use.CURRENCY ? terms.multiplier() : null);
         }

@@ -202,6 +202,30 @@ class MayBeStatedTest {
     }
 
     @Test
+    void aBreakThatWasDismissedCashIsNoLateDividend() {
+        reconcile(30 * HOUR, 100);
+        desk.send(cash(1, 100, "USD", 25 * HOUR));
+        desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
+        desk.restart();
+        desk.send(DIVIDEND);
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("1200");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a late dividend is lost if a break of just its amount turns out to have been other cash",
+            withExceptions = AssertionError.class)
+    void soItIsIfTheCashComesLast() {
+        reconcile(30 * HOUR, 100);
+        desk.send(DIVIDEND);
+        desk.send(cash(1, 100, "USD", 25 * HOUR));
+        desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
+
+        assertThat(desk.cash("A").intValue() == 1200 || !causes("A").isEmpty()).isTrue();
+    }
+
+    @Test
     void sharesThatTheStatementBeforeLackedAreOwedNoEarlierDividend() {
         desk.send(new Dividend("d", 1, "Y", ONE, 20 * HOUR));
         reconcile(30 * HOUR, 0);

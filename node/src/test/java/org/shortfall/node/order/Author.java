@@ -97,12 +97,17 @@ final class Author {
         });
         Map<String, BigDecimal> cash = balances(account);
         send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
-        // An account of cash alone may get a position of 0, as some statements list it. One with a debit needs it.
+        // An account of cash alone may get a position of 0, as some statements list it. One with a debit, or a foreign
+        // one, needs it.
+        boolean mayOwe = cash.get(Model.USD).signum() < 0
+                || all(Event.Cash.class)
+                        .anyMatch(moved -> moved.account().equals(account)
+                                && moved.amount() < 0
+                                && !moved.currency().equals(Model.USD));
         List<Row> rows = positions(account).isEmpty()
                 ? List.of(Row.of("positions", "account", account, "instrument", Firm.UNTRADED, "quantity", 0))
                 : positions(account);
-        if (week.has(Week.Trait.OPENINGS_IN_PARTS)
-                && (!positions(account).isEmpty() || cash.get(Model.USD).signum() >= 0)) {
+        if (week.has(Week.Trait.OPENINGS_IN_PARTS) && (!positions(account).isEmpty() || !mayOwe)) {
             positions(account).forEach(row -> send("positions " + parts, Way.OPEN, account, row));
         } else {
             send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
@@ -310,8 +315,7 @@ final class Author {
                 paid.computeIfAbsent(week.has(Week.Trait.LIKE_DIVIDENDS) ? stock.id : "", _ -> new ArrayList<>());
         if (stock.gone
                 || amount.signum() == 0
-                || others.stream()
-                        .anyMatch(other -> other.subtract(amount).abs().compareTo(Model.share("0.02", amount)) <= 0)
+                || hasNear(others, amount)
                 || all(Event.Dividend.class)
                         .anyMatch(other -> other.stock().equals(stock.id)
                                 && other.time() < now
@@ -336,11 +340,16 @@ final class Author {
         }
     }
 
-    /** Its amount is unlike any true dividend's. */
+    private static boolean hasNear(List<BigDecimal> others, BigDecimal amount) {
+        return others.stream()
+                .anyMatch(other -> other.subtract(amount).abs().compareTo(Model.share("0.02", amount)) <= 0);
+    }
+
+    /** Its amount is unlike any true dividend's so far. */
     private void takeBack(Event.FalseDividend event) {
         Instrument stock = model.instrument(event.stock());
         BigDecimal amount = cents(Model.share("0.03", stock.mark));
-        if (!stock.gone) {
+        if (!stock.gone && paid.values().stream().noneMatch(others -> hasNear(others, amount))) {
             Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time());
             send("false-dividend", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount));
             send("reversal", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount.negate()));

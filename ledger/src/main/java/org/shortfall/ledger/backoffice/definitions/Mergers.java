@@ -16,7 +16,7 @@ import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
 
 /** A merger moves holdings share for share, as it arrives. This flags those that it moves unless that is plainly right. */
-record Mergers(Sections state) {
+public record Mergers(Sections state) {
     /** @param survivor whichever of the two keeps its id */
     void before(int target, int buyer, int survivor, SymbolChange change) {
         if (!state.versions.has(RuleChange.ACTIONS_IN_ANY_ORDER)) {
@@ -48,10 +48,7 @@ record Mergers(Sections state) {
         } else if (survivor == buyer) {
             state.arrivals.absorbed(target, mergedNs);
         }
-        // The two rows may have crossed: this one is a plain change of symbol, and the buyer's was the merger.
-        long sinceNs = statedNs == 0 && ratio == null ? arrivedNs - Splits.TWINS_APART_NS : mergedNs;
-        long renamedNs = state.arrivals.renamedNs(buyer);
-        if (renamedNs > Math.max(0, sinceNs) && ratioOf(buyer, renamedNs) != null) {
+        if (mayHaveCrossed(target, buyer, change)) {
             doubt(target, survivor, Wording.MERGED_INTO_NEW_NAME);
             state.doubts.raiseOnAllWhoHaveHeld(
                     buyer,
@@ -70,6 +67,17 @@ record Mergers(Sections state) {
                     .forEach(option ->
                             state.doubts.tieAllWhoHaveHeld(option, new Tie(survivor, Reason.Cause.UNSURE_MERGER)));
         }
+    }
+
+    /** Whether this row may be a plain change of symbol, and the one that named the buyer the merger. */
+    public boolean mayHaveCrossed(int target, int buyer, SymbolChange change) {
+        long sinceNs = change.effectiveNs();
+        if (sinceNs == 0) {
+            Conversion ratio = ratioOf(target, state.arrivals.nowNs());
+            sinceNs = ratio == null ? state.arrivals.nowNs() - Splits.TWINS_APART_NS : ratio.effectiveNs();
+        }
+        long renamedNs = state.arrivals.renamedNs(buyer);
+        return renamedNs > Math.max(0, sinceNs) && ratioOf(buyer, renamedNs) != null;
     }
 
     /** A late merger names its buyer as it was then called. That must not pass for the reuse of a ticker. */

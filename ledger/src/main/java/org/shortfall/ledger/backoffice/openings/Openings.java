@@ -134,11 +134,21 @@ public final class Openings {
      */
     public void place(long position, OpeningPosition opening) {
         int account = names.accounts().id(opening.account());
-        if (state.history.of(account).isReconciled()) {
-            return;
-        }
         int book = names.books().id(opening.book());
         int spelling = names.instruments().spellings().id(opening.instrument());
+        if (state.history.of(account).isReconciled()) {
+            long openedNs = state.history.of(account).openedNs();
+            int held = names.instruments().meaningAt(spelling, openedNs);
+            if (state.instruments.isListed(held) && opening.exactQuantity().signum() != 0) {
+                // The statement's cash may lack what it earned meanwhile, so a flat lot shows that it was held.
+                effects.toAccount(
+                        account,
+                        new AccountEffect.PlacedOpening(late(position, account, book, spelling, held, 0, null)));
+                state.doubts.traded(account, held);
+                state.statedActions.dismissed(account, held, openedNs);
+            }
+            return;
+        }
         int instrument = instrumentOf(account, spelling, position);
         long millionths = opening.exactQuantity().millionths();
         Need need = need(account, instrument);

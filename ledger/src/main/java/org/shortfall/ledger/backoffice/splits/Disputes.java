@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.shortfall.ledger.backoffice.definitions.Mergers;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -98,6 +99,12 @@ public final class Disputes implements Section {
             }
         } else if (verdict.outcome() == Outcome.REFUSED && !isAllowedFor(input, id)) {
             raise(id, input, false);
+            if (input instanceof SymbolChange change) {
+                int buyer = state.names.instruments().id(change.newSymbol());
+                if (new Mergers(state).mayHaveCrossed(id, buyer, change)) {
+                    raise(buyer, input, true);
+                }
+            }
         }
         return verdict;
     }

@@ -175,8 +175,8 @@ public record StatedActions(Sections state, Effects effects) {
         }
     }
 
-    /** Follows the dismissal of a trade that a statement has. */
-    void dismissed(int account, int instrument, long timeNs) {
+    /** Follows the dismissal of a trade or an opening position that a statement has. */
+    public void dismissed(int account, int instrument, long timeNs) {
         doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs());
     }
 
@@ -184,6 +184,11 @@ public record StatedActions(Sections state, Effects effects) {
     void dismissed(int account, CashMovement cash) {
         Shown shown = state.history.of(account);
         int currency = state.instruments.currencyId(cash.currency());
+        // A break that was this cash can't stand for a late dividend too.
+        shown.cashBreaksSince(cash.timeNs(), currency).stream()
+                .filter(found -> found.isKnown() && LotHistory.isToTheCent(found.amount(), cash.amount()))
+                .findFirst()
+                .ifPresent(found -> state.history.forgetAmount(account, found));
         if (!shown.isReconciled()
                 || cash.timeNs() <= shown.openedNs()
                 || shown.cashBreaks().stream()

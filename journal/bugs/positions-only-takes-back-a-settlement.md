@@ -1,0 +1,8 @@
+# A statement of positions alone took back a settlement
+
+- **Found by:** a tester of the back office (a model).
+- **How it showed:** Calls were settled the morning after they expired. That evening's statement lacked them, and was applied with `--positions-only`. Equity was 100,000 for 200,000, with no flag. In the other order the settlement paid nothing.
+- **Cause:** A settlement is dated by its arrival, so the calls were a break. Taking them out takes out their proceeds, and there was no cash break to put those back.
+- **Fix:** Without cash, a contract that had expired and has been settled is no break. One that may have turned into cash, such as a stock that was settled since, holds the breaks back. One that left before its expiry date, or is out of the money, is taken out as before.
+- **Test:** `PositionsOnlyTest`.
+- **Weighed:** Dating a settlement by the expiry date would refuse each statement that still lists the contract that evening.
