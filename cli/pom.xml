@@ -129,6 +129,16 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <includes><include>**/*IT.java</include></includes>
+              <excludes><exclude>**/RollingRestartIT.java</exclude></excludes>
+            </configuration>
+          </execution>
+          <!-- It holds real processes to 250 ms, so no other test's cluster may start beside it. -->
+          <execution>
+            <id>timed-tests</id>
+            <phase>integration-test</phase>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <includes><include>**/RollingRestartIT.java</include></includes>
             </configuration>
           </execution>
         </executions>

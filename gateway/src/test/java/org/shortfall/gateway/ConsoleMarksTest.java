@@ -156,6 +156,22 @@ class ConsoleMarksTest {
 
     @Test
     @Order(7)
+    void aPageThatIsOpenedAsLocalhostAndCannotConnectOffersOnlyOtherSitesNodes() {
+        try (Browser own = new Browser()) {
+            own.driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", """
+                    const direct = fetch;
+                    window.fetch = (url, options) => url.includes("/stream") ? Promise.reject(new TypeError()) : direct(url, options);"""));
+            String url = cluster.folder.config().url(cluster.folder.config().node("a1"));
+            own.open(url.replace("127.0.0.1", "localhost") + "/#token=read");
+
+            own.sees("#health", "CONNECTING");
+            own.await("#other-nodes a", offers -> offers.isNotEmpty().noneMatch(offer -> offer.matches(".*a[12].*")));
+            own.sees("#own-node", "Node a1, site a");
+        }
+    }
+
+    @Test
+    @Order(7)
     void aPageWhoseReadsGetNoConnectionSaysSo() {
         open("");
         browser.sees("#own-node", "Node a1, site a");

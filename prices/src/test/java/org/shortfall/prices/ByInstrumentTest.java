@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
@@ -313,6 +314,23 @@ class ByInstrumentTest {
         shard.time.runMs(60);
         assertThat(far.late).isEmpty();
         assertThat(IntStream.of(ids).map(far::holdersAgeMs).max().orElseThrow()).isLessThan(55);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late ticks beyond the room for flags age the holders of their feed's other instruments too",
+            withExceptions = AssertionError.class)
+    void theyAgeNobodyWhoHoldsNoneOfThem() {
+        FakeSite far = shard.site(C);
+        int[] ids = IntStream.range(NEW, NEW + 2 * FlaggedTicks.MOST).toArray();
+        IntStream.of(ids).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
+        shard.time.runMs(50);
+        publish(shard.site(A), "main", ticks(ids, 5, 5_000));
+        shard.time.runMs(300);
+
+        publish(far, "main", ticks(ids, 7, 400));
+
+        assertThat(far.holdersAgeMs(OTHER)).isLessThanOrEqualTo(Limits.FRESH_MS);
     }
 
     @ParameterizedTest
