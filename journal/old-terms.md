@@ -12,7 +12,7 @@ Terms carry no date. A desk that edits a rate in its master file, and edits it b
 
 A row has the sign if it is whole, and it brings back a term in one of three ways:
 
-- with an opening price that has since been replaced, and the terms that went with it;
+- with an opening price that has since been replaced, and that the term stood beside, unless the term [follows the price](bugs/old-terms-flag-too-wide-and-too-narrow.md);
 - as it came with the standing opening price, in the definition or the day's file;
 - after a row that only changed terms, such as a rise by hand, replaced it.
 

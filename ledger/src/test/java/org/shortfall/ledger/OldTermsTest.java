@@ -25,6 +25,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Split;
 
 /** Rows that go back to earlier terms. Each is applied, and those that may be an old file's are flagged. */
@@ -86,6 +87,42 @@ class OldTermsTest {
         save("X kind=stock price=51 long_rate=0.25", "X long_rate=0.5", YESTERDAY);
 
         assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void soItIsWhateverElseHasChangedSince() {
+        save("X kind=stock price=51 long_rate=0.25", "X kind=stock price=52 long_rate=0.6", "X short_rate=0.7");
+        restart(desk);
+        save(YESTERDAY);
+
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @Test
+    void aCloseAndARateThatNeverStoodTogetherMayBothComeBack() {
+        save(
+                "X kind=stock price=51 long_rate=0.3",
+                "X kind=stock price=52 long_rate=0.6",
+                "X kind=stock price=50 long_rate=0.3");
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "contract_margin=2000 yield=0.025, yield=0.024, false",
+        "contract_margin=2000, contract_margin=2015, false",
+        "contract_margin=2000 liquid_quantity=50000, liquid_quantity=49628, false",
+        "contract_margin=2000, contract_margin=2200, true"
+    })
+    void aTermThatFollowsTheCloseComesRoundWithIt(String first, String second, boolean isFlagged) {
+        String future = "F kind=future multiplier=1000 ";
+        save(future + "price=20 " + first);
+        desk.send(new OpeningPosition("A", "", "F", Quantity.of(1), Desk.price("20")));
+
+        save(future + "price=20.15 " + second, future + "price=20 " + first);
+
+        assertThat(doubts(desk, "A").contains(OLD_TERMS)).isEqualTo(isFlagged);
     }
 
     @Test

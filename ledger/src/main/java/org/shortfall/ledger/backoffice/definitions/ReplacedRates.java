@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -19,35 +20,44 @@ import org.shortfall.model.Reason.Cause;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.TermsDoubt;
-import org.shortfall.model.Times;
 
 /**
  * Doubts a whole row that brings back a term which has been replaced. It may be an old file's, or a true return: terms carry no
  * date, so it is applied and flagged. A row that only changes terms is meant, and so are whole rows that follow each other at one opening price.
  */
 public final class ReplacedRates {
-    private static final String VOLATILITY = "volatility";
+    /** A day's file has new ones with each price, and they often come round again together. */
+    private static final Set<String> MARKET_DATA = Set.of("volatility", "yield", "interest_rate");
+
+    /** These do so too where they are worked out from the price. */
+    private static final Set<String> SIZES = Set.of("contract_margin", "liquid_quantity");
 
     // What a key is about. These are stored.
     private static final String REPLACED = "replaced";
+    private static final String FIRST_SET = "set";
+    private static final String LAST_REPLACED = "ended";
     private static final String EDITED = "edited";
     private static final String DISPLACED = "displaced";
     private static final String STATED_PRICE = "price";
 
-    /** Not all of its values are times. */
+    /** Its values are journal positions, but for a stated price and a displaced term. */
     public final RecentKeys rows = new RecentKeys();
 
-    /** Each row whose opening price was replaced. A day's file has many, which must not crowd out the others. */
+    /** The position at which each opening price was last replaced. A day's file has many, which must not crowd out the others. */
     public final RecentKeys pastRows = new RecentKeys();
 
-    /** An instrument or an account, what its row opens with, and its terms by column. */
-    private record Row(String name, String opening, Map<String, String> terms) {
+    /** An instrument with its opening price, or an account with 0, and its terms by column. */
+    private record Row(String name, long price, Map<String, String> terms) {
         long key(String about, String column) {
-            return RecentKeys.key(about, name, opening, column, term(column));
+            return RecentKeys.key(about, name, Long.toString(price), column, term(column));
         }
 
-        long wholeKey() {
-            return RecentKeys.key(name, opening, terms.toString());
+        long keyAtAnyPrice(String about, String column) {
+            return RecentKeys.key(about, name, column, term(column));
+        }
+
+        long priceKey() {
+            return RecentKeys.key(name, Long.toString(price));
         }
 
         /** Its value is the fingerprint of the term that a doubted row displaced. */
@@ -102,8 +112,8 @@ public final class ReplacedRates {
             }
         }
         change(
-                new Row(name, Long.toString(oldPrice), termsOf(old)),
-                new Row(name, Long.toString(newPrice), termsOf(given)),
+                new Row(name, oldPrice, termsOf(old)),
+                new Row(name, newPrice, termsOf(given)),
                 isWhole,
                 new Doubt(
                         state.doubts.isOnInstrument(id, Cause.OLD_TERMS),
@@ -156,18 +166,25 @@ public final class ReplacedRates {
         if (!changed.isEmpty()) {
             judge(old, given, changed, isWhole, doubt);
         }
-        boolean isEdit = isWhole && old.opening.equals(given.opening);
-        long nowNs = state.calendar.bodyNs();
+        boolean isEdit = isWhole && old.price == given.price;
+        long position = state.progress.position();
         for (String column : changed) {
+            if (followsThePrice(old, given, column)) {
+                continue;
+            }
             if (!isEdit || !rows.has(old.key(EDITED, column))) {
-                rows.put(old.key(REPLACED, column), nowNs);
+                rows.put(old.key(REPLACED, column), position);
             }
             if (isEdit) {
-                rows.put(given.key(EDITED, column), nowNs);
+                rows.put(given.key(EDITED, column), position);
+            }
+            rows.put(old.keyAtAnyPrice(LAST_REPLACED, column), position);
+            if (!rows.has(given.keyAtAnyPrice(LAST_REPLACED, column))) {
+                rows.put(given.keyAtAnyPrice(FIRST_SET, column), position);
             }
         }
-        if (!old.opening.equals(given.opening)) {
-            pastRows.put(old.wholeKey(), nowNs);
+        if (old.price != given.price) {
+            pastRows.put(old.priceKey(), position);
         }
     }
 
@@ -179,14 +196,14 @@ public final class ReplacedRates {
         boolean endedAny = false;
         for (String column : changed) {
             long key = given.doubtKey(column);
-            long replacedNs = isWhole ? replacedNs(old, given, column) : RecentKeys.ABSENT;
-            if (replacedNs == RecentKeys.ABSENT || rows.timeNs(key) == given.fingerprint(column)) {
+            long replaced = isWhole ? replacedAt(old, given, column) : RecentKeys.ABSENT;
+            if (replaced == RecentKeys.ABSENT || rows.timeNs(key) == given.fingerprint(column)) {
                 endedAny |= rows.remove(key);
             } else {
                 if (!rows.has(key)) {
                     rows.put(key, old.fingerprint(column));
                 }
-                doubt.raise.accept(column + ", replaced at " + Times.toInstant(replacedNs));
+                doubt.raise.accept(column + ", replaced at position " + replaced);
             }
         }
         if (endedAny && given.terms.keySet().stream().noneMatch(column -> rows.has(given.doubtKey(column)))) {
@@ -194,20 +211,40 @@ public final class ReplacedRates {
         }
     }
 
-    /** When this row's term ceased to stand together with its opening price, if it ever did. */
-    private long replacedNs(Row old, Row given, String column) {
-        // An option's daily price and volatility often come round again together.
-        if (column.equals(VOLATILITY) && !old.opening.equals(given.opening)) {
+    /** The position at which this row's term was replaced, if it has ever stood together with its opening price. */
+    private long replacedAt(Row old, Row given, String column) {
+        if (followsThePrice(old, given, column)) {
             return RecentKeys.ABSENT;
         }
-        return Math.max(rows.timeNs(given.key(REPLACED, column)), pastRows.timeNs(given.wholeKey()));
+        long priceReplaced = pastRows.timeNs(given.priceKey());
+        long termReplaced = rows.timeNs(given.keyAtAnyPrice(LAST_REPLACED, column));
+        boolean outlastedThePrice = old.price != given.price
+                && rows.timeNs(given.keyAtAnyPrice(FIRST_SET, column)) < priceReplaced
+                && priceReplaced <= termReplaced;
+        return outlastedThePrice ? termReplaced : rows.timeNs(given.key(REPLACED, column));
+    }
+
+    /** A size may be rounded, so it can move up to twice as far as its price. */
+    private static boolean followsThePrice(Row old, Row given, String column) {
+        if (old.price == given.price) {
+            return false;
+        }
+        return SIZES.contains(column)
+                ? move(Long.parseLong(old.term(column)), Long.parseLong(given.term(column)))
+                        <= 2 * move(old.price, given.price)
+                : MARKET_DATA.contains(column);
+    }
+
+    /** As a share of the larger. They differ. */
+    private static double move(long from, long to) {
+        return Math.abs((double) to - from) / Math.max(Math.abs(from), Math.abs(to));
     }
 
     private static Row rowOf(Account account) {
         Map<String, String> terms = new LinkedHashMap<>();
         terms.put("method", account.method().name());
         terms.put("house_multiplier", String.valueOf(account.houseMultiplier()));
-        return new Row("account " + account.account(), "", terms);
+        return new Row("account " + account.account(), 0, terms);
     }
 
     /** It leaves out a contract's size and strike, which have checks of their own, and its feed, which flags if it is wrong. */
@@ -230,7 +267,7 @@ public final class ReplacedRates {
         terms.put("group", String.valueOf(risk.group()));
         terms.put("offset", String.valueOf(risk.offset()));
         terms.put("spread_margin", String.valueOf(risk.spreadMargin()));
-        terms.put(VOLATILITY, String.valueOf(risk.volatility()));
+        terms.put("volatility", String.valueOf(risk.volatility()));
         terms.put("interest_rate", String.valueOf(risk.interestRate()));
         terms.put("yield", String.valueOf(risk.dividendYield()));
         terms.put("settles", String.valueOf(risk.settles()));
