@@ -6,3 +6,4 @@
 - **Fix:** A file's sales or debits have one sign beside their side, as under Short. Open/Close beside long or short is harmless only if it says open. `CR` beside a debit, and `D` beside a deposit, are refused.
 - **Test:** `UnclearFilesTest.aTradesSideIsNotTakenAloneIfAnotherCellMayReverseIt` and `norIsThatOfCash`.
 - **Cost:** A file that writes its sales in both ways is refused.
+- **The first fix** missed `S` with `C` in a file that also has `L`, as a second tester (a model) found. Open/Close beside `L` is now never harmless.

@@ -16,6 +16,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
@@ -71,6 +72,31 @@ class DropCopyInputsTest {
         assertThat(flagged()).isEmpty();
         assertThat(desk.send(new ExecutionAlias(alias.id(), "2"))).isEqualTo(Outcome.CONFLICT);
         assertThat(flagged()).containsExactly("A");
+    }
+
+    @Test
+    void anOpeningThatWaitedStaysInDoubtOnlyIfItsInstrumentHasAnotherMultiplier() {
+        desk.send(new StatedTerms(id("opening", "NEW", "A"), "NEW", "with a multiplier of 1"));
+        desk.send(new StatedTerms(id("opening", "NEW", "B"), "NEW", "with a multiplier of 100"));
+        desk.send(new OpeningPosition("A", "", "NEW", 5));
+        desk.send(new OpeningPosition("B", "", "NEW", 5));
+        desk.send(Instrument.stock("NEW", 10 * ONE));
+        assertThat(flagged()).containsExactly("B");
+    }
+
+    @Test
+    void whatAWaitingFillStatedGoesWithTheLastOfItsRows() {
+        for (String account : List.of("A", "B")) {
+            desk.send(new StatedTerms(id("drop", "1", account), "NEW", "in JPY"));
+            buy(id("drop", "1", account), "NEW");
+        }
+        buy(id("drop", "2", "B"), "NEW");
+        for (String account : List.of("A", "B")) {
+            desk.send(new ExecutionBust(id("drop", "9", account), "1"));
+        }
+        assertThat(flagged()).containsExactly("B");
+        desk.send(Instrument.stock("NEW", 10 * ONE));
+        assertThat(flagged()).containsExactly("B");
     }
 
     @Test

@@ -29,6 +29,8 @@ public enum RuleChange {
             V5, "A dropped trade date is never opened again, and one that is still ahead drops none."),
 
     SHARDS_EXCHANGE_NUMBERS(V5, "Shards tell each other the numbers that they save, and flag one that two have saved."),
+    CLAIMS_FOLLOW_THEIR_ROWS(
+            V5, "What a waiting opening stated is compared too, and what a withdrawn row stated is dropped."),
     LOOK_ALIKES_FLAGGED(V5, "An account is flagged while inputs wait for a name that is much like its own."),
     SUSPENSE_IS_SHARED(V5, "A source that fills suspense leaves some room for the others."),
     WIDE_FINGERPRINTS(V5, "A fingerprint is saved with 64 bits, and no longer 32."),

@@ -81,12 +81,12 @@ enum Harmless {
             layout -> has(layout, "source") && has(layout, "quantity"),
             "(trans(action)?|trade|order)?type|levelofdetail|datadiscriminator",
             words("trade|exchtrade|execution|market|mkt|limit|lmt|stop|stp")),
-    /** Long or short may be said of the position, and to close a long one is to sell. */
+    /** Long or short may be said of the position, and to close a long one is to sell. An L shows that an S is short. */
     OPEN_OR_CLOSE(
             _ -> true,
             "openclose(indicator)?|positioneffect|poseffect",
             (value, row) -> row.has("side")
-                    && (value.matches("(?i)o|open(ing)?") || !row.name("side").matches("(?i)l|long|short"))),
+                    && !row.name("side").matches(value.matches("(?i)o|open(ing)?") ? "(?i)l" : "(?i)l|long|short")),
     NOT_UNDONE(
             _ -> true,
             "(is)?(cancel(l?ed)?|void(ed)?|revers(al|ed)|correct(ion|ed)|amended|deleted)(flag|ind|indicator)?",

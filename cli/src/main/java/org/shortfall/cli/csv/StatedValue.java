@@ -2,8 +2,9 @@ package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -19,6 +20,8 @@ import org.shortfall.model.rows.RowKind;
  */
 record StatedValue(QualifiedRow row) {
     private static final String VALUE = Qualifier.VALUE.column();
+    private static final List<String> PRICES = List.of("price", Qualifier.MARK.column());
+    private static final Pattern IN_32NDS = Pattern.compile("[0-9][-'][0-9]");
     private static final BigDecimal TOLERANCE = new BigDecimal("0.01");
     private static final MathContext SHOWN = new MathContext(4);
 
@@ -69,8 +72,8 @@ record StatedValue(QualifiedRow row) {
             return row.count(column);
         }
         BigDecimal stated = stated();
+        List<BigDecimal> prices = stated == null || stated.signum() == 0 ? List.of() : pricesAsWritten();
         // A position's own price may be its cost.
-        List<BigDecimal> prices = stated == null || stated.signum() == 0 ? List.of() : prices();
         BigDecimal units = prices.isEmpty()
                 ? BigDecimal.ZERO
                 : prices.getLast().multiply(row.count("quantity").abs());
@@ -83,8 +86,28 @@ record StatedValue(QualifiedRow row) {
                         .getFirst();
     }
 
+    /** None if only a definition can say what they count: in 32nds, or in pence beside a value that may be in pounds. */
+    private List<BigDecimal> pricesAsWritten() {
+        Row plain = row.row();
+        List<BigDecimal> prices = new ArrayList<>();
+        for (String column : PRICES.stream().filter(plain::states).toList()) {
+            CurrencyMark mark = CurrencyMark.in(plain.cell(column));
+            String number = mark == null ? plain.cell(column) : mark.number();
+            if (Denomination.of(
+                                    mark == null
+                                            ? plain.cell(Qualifier.CURRENCY.column())
+                                            : mark.codes().getFirst())
+                            .inHundredths()
+                    || IN_32NDS.matcher(number).find()) {
+                return List.of();
+            }
+            prices.add(plain.numbers().decimal(column, number).abs());
+        }
+        return prices;
+    }
+
     private List<BigDecimal> prices() {
-        return Stream.of("price", Qualifier.MARK.column())
+        return PRICES.stream()
                 .filter(row.row()::states)
                 .map(column -> Decimals.toBigDecimal(row.price(column)).abs())
                 .toList();

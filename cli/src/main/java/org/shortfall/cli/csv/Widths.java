@@ -1,6 +1,7 @@
 package org.shortfall.cli.csv;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.shortfall.model.InvalidInputException;
@@ -10,40 +11,49 @@ import org.shortfall.model.InvalidInputException;
  * Some files end every row with a comma too.
  */
 final class Widths {
-    private static final Pattern NUMBER = Pattern.compile("\\D{0,4}[0-9.]+,[0-9.]+\\D{0,4}");
-    private static final Pattern THOUSANDS = Pattern.compile("\\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(\\.[0-9]+)?\\D{0,4}");
-    private static final String NEEDS_QUOTES = "a value with ',' in it needs quotes";
+    private static final String AROUND = "[-+(\u2212\\p{Sc} ]*(?:[A-Z]{3} )?%s[-)\\p{Sc} ]*(?:[A-Z]{2,3})?";
+    private static final Pattern NUMBER = Pattern.compile(AROUND.formatted("[0-9.]+,[0-9.]+"));
+    private static final Pattern THOUSANDS =
+            Pattern.compile(AROUND.formatted("[1-9][0-9]{0,2},[0-9]{3}(?:\\.[0-9]+)?"));
+    private static final int UNKNOWN = Integer.MAX_VALUE;
 
     private final Header header;
-    private final Convention<Integer> width = new Convention<>("number of cells, and " + NEEDS_QUOTES + ",", null);
+
+    /** That of the narrowest full row in which no two cells look like thousands. */
+    private final AtomicInteger narrowest = new AtomicInteger(UNKNOWN);
+
+    /** The highest value of that by which a row has been judged. */
+    private final AtomicInteger judgedBy = new AtomicInteger();
 
     Widths(Header header) {
         this.header = header;
     }
 
+    /** Any thread may call it. */
     void check(List<String> cells) {
-        if (header.separator() != ',' || cells.size() < usual()) {
+        // The headings include the empty cells at the header's end.
+        int excess = cells.size() - header.headings().size();
+        if (header.separator() != ',' || excess < 0) {
             return;
         }
-        boolean isWide = cells.size() > usual();
-        String cut = isWide ? cutIn(cells, THOUSANDS) : "";
+        String thousands = excess == 0 ? "" : cutIn(cells, THOUSANDS);
+        if (thousands.isEmpty() && cells.size() < narrowest.get()) {
+            narrowest.accumulateAndGet(cells.size(), Math::min);
+        }
+        String cut = excess == 0 || !thousands.isEmpty() ? thousands : cutIn(cells, NUMBER);
         if (!cut.isEmpty()) {
-            if (!Integer.valueOf(cells.size()).equals(width.chooseOr(usual()))) {
-                throw new InvalidInputException("it has more cells than the header, and '%s' may be one number: %s"
-                        .formatted(cut, NEEDS_QUOTES));
+            int usual = narrowest.get();
+            judgedBy.accumulateAndGet(usual, Math::max);
+            if (usual == UNKNOWN || cells.size() > usual) {
+                throw new InvalidInputException(
+                        "it has more cells than the header, and '%s' may be one number: a value with ',' in it needs quotes"
+                                .formatted(cut));
             }
-        } else if (!isWide || !cutIn(cells, NUMBER).isEmpty()) {
-            var _ = width.require(cells.size(), "the row", cells.getFirst());
         }
     }
 
     boolean needAnotherReading() {
-        return width.wasSettledTooLate();
-    }
-
-    /** It counts the empty cells at the header's end. */
-    private int usual() {
-        return header.headings().size();
+        return judgedBy.get() > narrowest.get();
     }
 
     private static String cutIn(List<String> cells, Pattern number) {

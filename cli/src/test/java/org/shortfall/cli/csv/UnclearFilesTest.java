@@ -381,6 +381,9 @@ class UnclearFilesTest {
             book~A,OAK,200,,~A,ELM,1,500,,~A,FIR,1,5,  | '1,500' may be one number
             book~A,OAK,200,~A,ELM,1,5,           | needs quotes
             book~A,ELM,1,500,~A,OAK,20,7,        | 1 ELM 20 OAK
+            book~A,U123,100,,~A,ELM,1,500,,~A,OAK,7,x,  | '1,500'
+            book~A,ELM,1,500,~A,OAK,7,x,  | 1 ELM 7 OAK
+            book~A,U123,100,,           | 100 U123
             book,~A,ELM,1,500,                   | 1 ELM
             book~A,OAK,200,main~A,ELM,5,main,    | 200 OAK 5 ELM
             book~A,OAK,200~A,ELM,1,500           | 200 OAK 1 ELM
@@ -396,6 +399,7 @@ class UnclearFilesTest {
             side~o,1,A,ELM,-100,50,Sell~o,2,A,ELM,100,50,Sell     | could be a reversal
             side~o,1,A,ELM,-100,50,Sell~o,2,A,ELM,-7,50,Sell~o,3,A,ELM,5,50,Buy | -100 ELM -7 ELM 5 ELM
             side,Open/Close~o,1,A,ELM,100,50,Long,Close           | Open/Close
+            side,Open/Close~o,1,A,ELM,9,50,S,C~o,2,A,ELM,9,50,L,O | Open/Close
             side,Open/Close~o,1,A,ELM,100,50,Short,C              | Open/Close
             side,Open/Close~o,1,A,ELM,9,50,Short,Open~o,2,A,ELM,9,50,Buy,Close | -9 ELM 9 ELM
             """)
@@ -474,6 +478,11 @@ class UnclearFilesTest {
                         .statedTerms())
                 .extracting(StatedTerms::terms)
                 .containsExactly("with a multiplier of 100");
+        assertThat(read(
+                        RowKind.POSITIONS,
+                        columns + ",Currency~A,SAP,100,50,5000,EUR~A,UST,1000,99-16,995,USD~A,AZN,2,7250,145,GBX",
+                        UnclearFilesTest::figure))
+                .isEqualTo("100 SAP 1000 UST 2 AZN");
     }
 
     private String read(RowKind kind, String text, Function<Input, String> describe) {

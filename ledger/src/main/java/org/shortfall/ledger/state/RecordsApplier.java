@@ -348,10 +348,7 @@ public final class RecordsApplier {
             state.lostActions.met(need, this::applyInOwnShares);
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {
-                    case Trade trade -> {
-                        reports.placeAgain(waiting.position(), trade);
-                        unchecked.compare(trade.instrument());
-                    }
+                    case Trade trade -> reports.placeAgain(waiting.position(), trade);
                     case OpeningPosition opening -> state.openings.place(waiting.position(), opening);
                     case CashMovement cash -> bookings.place(waiting.position(), cash);
                     case Instrument instrument -> definitions.place(waiting.position(), instrument);
@@ -360,6 +357,7 @@ public final class RecordsApplier {
                     case Scenarios scenarios -> definitions.place(waiting.position(), scenarios);
                     default -> throw new IllegalStateException("suspense holds " + waiting);
                 }
+                unchecked.released(waiting.input());
             }
         }
     }

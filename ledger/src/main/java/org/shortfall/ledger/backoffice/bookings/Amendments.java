@@ -2,8 +2,10 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
 import org.shortfall.ledger.backoffice.statements.StatedTrades;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.identity.Identities;
@@ -59,6 +61,7 @@ final class Amendments {
     private final Identities identities;
     private final KeptReports kept;
     private final Suspense suspense;
+    private final UncheckedTerms unchecked;
     private final Bookings bookings;
     private final Repeats repeats;
     private final StatedTrades statedTrades;
@@ -74,6 +77,7 @@ final class Amendments {
         identities = state.identities;
         kept = state.reports;
         suspense = state.suspense;
+        unchecked = new UncheckedTerms(state);
         this.bookings = bookings;
         statedTrades = new StatedTrades(state);
     }
@@ -282,7 +286,9 @@ final class Amendments {
         }
         if (!isDoubted || suspense.holdsLike(booked)) {
             if (corrected == null) {
+                Optional<Suspense.Waiting> waiting = suspense.waitingLike(booked);
                 bookings.reverse(booked);
+                waiting.ifPresent(unchecked::withdrawn);
             } else {
                 bookings.correct(booked, corrected);
             }

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.definitions.Accounts;
@@ -181,7 +182,15 @@ public final class Suspense implements Section {
 
     /** The waiting input that sets the same terms as this one. */
     public @Nullable Input like(Input input) {
-        return subjectOf(input).map(bySubject::get).map(Waiting::input).orElse(null);
+        return waitingLike(input).map(Waiting::input).orElse(null);
+    }
+
+    public Optional<Waiting> waitingLike(Input input) {
+        return subjectOf(input).map(bySubject::get);
+    }
+
+    public Stream<Input> inputsOf(int account) {
+        return of(account).values().stream().map(Waiting::input);
     }
 
     /** Drops any waiting input that sets the same terms as this later one. */

@@ -1,14 +1,23 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.List;
+import java.util.Optional;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatedTerms;
+import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Claims;
+import org.shortfall.protocol.NameSpace;
 
 /** Compares what a report stated of an undefined instrument with the definition that lets its fill out of suspense. */
 public record UncheckedTerms(Sections state) {
@@ -25,15 +34,54 @@ public record UncheckedTerms(Sections state) {
         return isNew ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 
-    public void compare(String instrument) {
+    /** Follows the placing of an input that waited. */
+    public void released(Input input) {
+        if (input instanceof Trade || state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS)) {
+            instrumentOf(input).ifPresent(this::compare);
+        }
+    }
+
+    /** Follows a bust or a dismissal. A claim comes ahead of its rows, so a later one is for a row that is still to come. */
+    public void withdrawn(Suspense.Waiting waiting) {
+        Optional<String> instrument = instrumentOf(waiting.input());
+        if (instrument.isEmpty()
+                || waiting.need().space() != NameSpace.INSTRUMENT
+                || !state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS)) {
+            return;
+        }
+        int account = state.names.accounts().id(((Input.ForAccount) waiting.input()).account());
+        List<AccountDoubts.Open> claims = state.doubts.onAccounts.allOf(account).stream()
+                .filter(doubt -> doubt.position() < waiting.position()
+                        && doubt.awaited() instanceof Awaited awaited
+                        && awaited.equals(Awaited.definedAs(awaited.name().source(), instrument.get())))
+                .toList();
+        if (!claims.isEmpty()
+                && state.suspense
+                        .inputsOf(account)
+                        .map(UncheckedTerms::instrumentOf)
+                        .noneMatch(instrument::equals)) {
+            claims.forEach(this::end);
+        }
+    }
+
+    private static Optional<String> instrumentOf(Input input) {
+        return switch (input) {
+            case Trade trade -> Optional.of(trade.instrument());
+            case OpeningPosition opening -> Optional.of(opening.instrument());
+            default -> Optional.empty();
+        };
+    }
+
+    private void end(AccountDoubts.Open doubt) {
+        state.doubts.end(doubt.account(), doubt.stored().cause(), doubt.stored().input());
+    }
+
+    private void compare(String instrument) {
         int id = state.names.instruments().id(instrument);
         if (id != Names.UNKNOWN && state.instruments.isListed(id)) {
             Claims.metBy(state.instruments.given(id))
                     .flatMap(terms -> state.doubts.onAccounts.awaiting(Awaited.definedAs(terms, instrument)).stream())
-                    .forEach(doubt -> state.doubts.end(
-                            doubt.account(),
-                            doubt.stored().cause(),
-                            doubt.stored().input()));
+                    .forEach(this::end);
         }
     }
 }

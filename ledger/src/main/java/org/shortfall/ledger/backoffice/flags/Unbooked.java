@@ -3,6 +3,8 @@ package org.shortfall.ledger.backoffice.flags;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
+import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
@@ -150,7 +152,11 @@ public final class Unbooked {
         if (leftAGap) {
             state.doubts.ownDoubtsChanged(account);
         }
+        Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
         Input dropped = state.suspense.drop(account, dismissal.position());
+        if (waiting != null) {
+            new UncheckedTerms(state).withdrawn(waiting);
+        }
         if (dropped instanceof Trade trade) {
             // It counts as busted, or a later bust would book the opposite of something that was never booked.
             Trade original = state.reports.get(trade.id()) instanceof Kept.Root root ? root.original() : trade;
