@@ -1043,10 +1043,49 @@ class BookerTest {
     @ParameterizedTest
     @CsvSource({"000123,123", "123,000123", "0123,000123"})
     void anExecIdThatHasLostItsLeadingZerosFlagsItsAccount(String first, String again) {
-        book(report("17=" + first), report("17=0124|32=7"), report("17=124"), report("17=1230"));
+        book(report("17=" + first), report("17=0124|32=7"), report("17=125"), report("17=1230"));
         assertHolds("ACME 37");
         book(report("17=" + again));
         assertFlagged("ACME 47");
+    }
+
+    @Test
+    void soDoesOneWhoseTwinIsBusted() {
+        book(report("17=000123"), report("17=000124|150=H|19=000123"));
+        assertHolds();
+        book(report("17=123"));
+        assertFlagged("ACME 10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "09:10:07.250, false",
+        "09:00:05.251, false",
+        "09:10:07, false",
+        "09:00:05.250, true",
+        "09:00:05, true",
+        "09:10:00, true",
+        "12:00:45.100, true"
+    })
+    void twoSourcesTradesAreTwoIfTheirOwnTimesSaySo(String time, boolean isFlagged) {
+        book(report("17=1|" + at(-1, "12:00:05.250")));
+        restart(sessionOf("other", null));
+        book(report("17=1|" + at(-1, time)));
+        if (isFlagged) {
+            assertFlagged("ACME 20");
+        } else {
+            assertHolds("ACME 20");
+        }
+    }
+
+    @Test
+    void aTradeThatIsCorrectedToAnotherSourcesFiguresFlagsItsAccount() {
+        book(report("17=1|31=51"));
+        restart(sessionOf("other", null));
+        book(report("17=1|31=50"));
+        assertHolds("ACME 20");
+        book(report("17=2|150=G|19=1|31=51"));
+        assertFlagged("ACME 20");
     }
 
     @Test

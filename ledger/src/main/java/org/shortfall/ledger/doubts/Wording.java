@@ -35,7 +35,7 @@ public enum Wording {
     AMENDMENT("%s, a bust or correction (%s)"),
     BOTH_FORMS("its order is booked both from summaries and from the reports of its legs"),
     UNDER_OTHER_SOURCE("source %s has the same ExecID and figures"),
-    OTHERWISE_PADDED("execution %s has the same figures, and differs only by leading zeros"),
+    OTHERWISE_PADDED("execution %s has the same ExecID but for leading zeros"),
     OF_CLOSED_SOURCE("%s, whose source is closed"),
     FOUND_SUSPENSE_FULL("%s, which found suspense full"),
     OF_DATE_NOT_KEPT("%s, whose trade date is too old or has no room"),

@@ -62,6 +62,7 @@ final class Amendments {
     private final KeptReports kept;
     private final Suspense suspense;
     private final UncheckedTerms unchecked;
+    private final OtherSources otherSources;
     private final Bookings bookings;
     private final Repeats repeats;
     private final StatedTrades statedTrades;
@@ -78,6 +79,7 @@ final class Amendments {
         kept = state.reports;
         suspense = state.suspense;
         unchecked = new UncheckedTerms(state);
+        otherSources = new OtherSources(state);
         this.bookings = bookings;
         statedTrades = new StatedTrades(state);
     }
@@ -298,6 +300,8 @@ final class Amendments {
                 new Kept.Root(root.original(), corrected, correction == null ? Rank.ORIGINAL : correction.rank));
         if (corrected == null) {
             bookings.charges.busted(root.original());
+        } else if (booked.id() instanceof ExecutionId id) {
+            otherSources.doubtIfBookedTwice(id);
         }
     }
 

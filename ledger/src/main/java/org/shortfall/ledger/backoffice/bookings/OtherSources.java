@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,11 +21,16 @@ import org.shortfall.model.Trade;
  * alike, so both stay booked, and an operator decides.
  */
 record OtherSources(Sections state) {
+    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MINUTE_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long ZONE_STEP_NS = 15 * MINUTE_NS;
+
     boolean areCompared() {
         return state.versions.has(RuleChange.TRADES_UNDER_TWO_SOURCES);
     }
 
-    /** Follows the saving of one of a trade's names. */
+    /** Follows the saving of one of a trade's names, and each correction. */
     void doubtIfBookedTwice(ExecutionId id) {
         if (!areCompared() || OrderFill.isMadeUp(id.execId())) {
             return;
@@ -38,33 +44,36 @@ record OtherSources(Sections state) {
                                 .flatMap(name -> Stream.ofNullable(state.reports.rootOf(name))),
                         onOtherDates(id, own.original().timeNs()).stream())
                 .toList();
-        for (Kept.Root other : others) {
-            doubtIfOne(
-                    own,
-                    other,
-                    Wording.UNDER_OTHER_SOURCE,
-                    other.original().id().source());
-        }
+        others.stream()
+                .filter(other -> areOne(own, other))
+                .forEach(other -> doubt(
+                        own, Wording.UNDER_OTHER_SOURCE, other.original().id().source()));
         int source = state.names.sources().id(id.source());
         state.paddings.note(source, id.execId());
-        state.paddings.otherSpellings(source, id.execId()).forEach(execId -> {
-            Kept.Root other =
-                    state.reports.rootOf(new ExecutionId(id.source(), id.tradeDate(), execId, id.account(), id.side()));
-            if (other != null && !other.original().id().equals(own.original().id())) {
-                doubtIfOne(own, other, Wording.OTHERWISE_PADDED, execId);
-            }
-        });
+        // No source means two trades by one number, so here the figures don't count.
+        state.paddings
+                .otherSpellings(source, id.execId())
+                .filter(execId -> treatedAsRepeats(
+                                new ExecutionId(id.source(), id.tradeDate(), execId, id.account(), id.side()), own)
+                        .anyMatch(other ->
+                                !other.original().id().equals(own.original().id())))
+                .forEach(execId -> doubt(own, Wording.OTHERWISE_PADDED, execId));
     }
 
-    private void doubtIfOne(Kept.Root own, Kept.Root other, Wording how, String detail) {
-        if (areOne(own, other)) {
-            state.doubts.raise(
-                    state.names.accounts().id(own.original().account()),
-                    StoredReason.of(Reason.Cause.BOOKED_TWICE)
-                            .withInput(own.original().id())
-                            .withInstrument(own.original().instrument())
-                            .withDetail(how, detail));
-        }
+    /** The trades of which this one would be a repeat, if it had that name. */
+    private Stream<Kept.Root> treatedAsRepeats(ExecutionId name, Kept.Root own) {
+        return Stream.concat(
+                Stream.ofNullable(state.reports.rootOf(name)),
+                new OtherNames(state).onOtherDates(name, own.original().timeNs()).stream());
+    }
+
+    private void doubt(Kept.Root own, Wording how, String detail) {
+        state.doubts.raise(
+                state.names.accounts().id(own.original().account()),
+                StoredReason.of(Reason.Cause.BOOKED_TWICE)
+                        .withInput(own.original().id())
+                        .withInstrument(own.original().instrument())
+                        .withDetail(how, detail));
     }
 
     /** Other sources' trades of this ExecID and time under other dates. ExecIDs come round again, so here the time counts. */
@@ -89,12 +98,25 @@ record OtherSources(Sections state) {
 
     /** A file may give a trade as a correction has left it, and with no time or a rough one. One that is busted there has been moved to its new source. */
     private static boolean areOne(Kept.Root own, Kept.Root other) {
-        Trade trade = own.original();
-        Trade booked = other.booked();
-        return booked != null
-                && own.booked() != null
-                && trade.exactQuantity().signum() != 0
-                && (haveSameFigures(trade, other.original()) || haveSameFigures(trade, booked));
+        Trade ownNow = own.booked();
+        Trade otherNow = other.booked();
+        return ownNow != null
+                && otherNow != null
+                && own.original().exactQuantity().signum() != 0
+                && !areKnownApart(own.original().timeNs(), other.original().timeNs())
+                && Stream.of(own.original(), ownNow)
+                        .anyMatch(
+                                trade -> haveSameFigures(trade, other.original()) || haveSameFigures(trade, otherNow));
+    }
+
+    /** A whole minute may be a rough time, and one past the millisecond that of a load. A copy may also be in the wrong zone. */
+    private static boolean areKnownApart(long oneNs, long otherNs) {
+        long apartNs = Math.abs(oneNs - otherNs);
+        long offZoneNs = Math.min(apartNs % ZONE_STEP_NS, ZONE_STEP_NS - apartNs % ZONE_STEP_NS);
+        boolean mayBeCut = oneNs % SECOND_NS == 0 || otherNs % SECOND_NS == 0;
+        return LongStream.of(oneNs, otherNs).allMatch(ns -> ns % MILLISECOND_NS == 0 && ns % MINUTE_NS != 0)
+                && apartNs >= MINUTE_NS
+                && offZoneNs >= (mayBeCut ? SECOND_NS : 1);
     }
 
     private static boolean haveSameFigures(Trade one, Trade other) {

@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.AccountDoubts;
@@ -51,9 +52,7 @@ public record UncheckedTerms(Sections state) {
         }
         int account = state.names.accounts().id(((Input.ForAccount) waiting.input()).account());
         List<AccountDoubts.Open> claims = state.doubts.onAccounts.allOf(account).stream()
-                .filter(doubt -> doubt.position() < waiting.position()
-                        && doubt.awaited() instanceof Awaited awaited
-                        && awaited.equals(Awaited.definedAs(awaited.name().source(), instrument.get())))
+                .filter(doubt -> doubt.position() < waiting.position() && isClaimOf(doubt.awaited(), instrument.get()))
                 .toList();
         if (!claims.isEmpty()
                 && state.suspense
@@ -62,6 +61,11 @@ public record UncheckedTerms(Sections state) {
                         .noneMatch(instrument::equals)) {
             claims.forEach(this::end);
         }
+    }
+
+    private static boolean isClaimOf(@Nullable Awaited awaited, String instrument) {
+        return awaited != null
+                && awaited.equals(Awaited.definedAs(awaited.name().source(), instrument));
     }
 
     private static Optional<String> instrumentOf(Input input) {
