@@ -10,3 +10,4 @@ A reader of the project's own records (a model) listed these. In each, a node ha
 
 A read can also overtake an event of the stream, as they come on two connections and perhaps from two sites. The event has left before the read is asked. Leaving it out would break the stream's promise to miss
 nothing, and holding each read until every subscriber has taken its events would let a slow one stop them all. Each answer has its position, so a caller can keep the later one.
+`StreamTest.anEventIsNoOlderThanARead`, in `node`, is expected to fail.

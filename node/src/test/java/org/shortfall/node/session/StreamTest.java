@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException.Reason;
@@ -122,6 +123,26 @@ class StreamTest extends WithCluster {
         cluster.node("a1").followers.take().sink().onChanges(tag(1, 4), answers(1, 4), List.of(), System.nanoTime());
 
         assertThat(next(StreamEvent.Changed.class).tag()).isEqualTo(tag(1, 4));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A read can overtake an event that is on its way, and the stream leaves none out",
+            withExceptions = AssertionError.class)
+    void anEventIsNoOlderThanARead() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(events::add);
+        var sink = cluster.node("a1").followers.take().sink();
+        sink.onList(new Tag(1, 0, 0), List.of(), List.of(), System.nanoTime());
+        next(StreamEvent.Listed.class);
+        client.submit(FakeCluster.fill(1, first, 1)).join();
+        Tag crossed = new Tag(1, cluster.shard(1).tag().position(), 1);
+        client.submit(FakeCluster.fill(2, first, 1)).join();
+        Tag read = client.read(first).join().orElseThrow().tag();
+
+        sink.onChanges(crossed, List.of(FakeShard.answer(first, -1, crossed)), List.of(), System.nanoTime());
+
+        assertThat(next(StreamEvent.Changed.class).tag().position()).isGreaterThanOrEqualTo(read.position());
     }
 
     private StreamCursor cursorAtEpoch(ShortfallClient client, long epoch) throws InterruptedException {
