@@ -202,6 +202,11 @@ public final class FileCheck {
             }
             keys.add(file.keyOf(input));
             references.check(input);
+            if (input instanceof InstrumentChange change
+                    && row instanceof QualifiedRow qualified
+                    && qualified.marksACurrency()) {
+                references.requireNoOptionOnPence(change);
+            }
             waitingRows += references.waits(input) ? 1 : 0;
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {
                 holders.add(position.account());

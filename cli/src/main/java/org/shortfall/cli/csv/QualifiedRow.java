@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
@@ -230,13 +231,14 @@ final class QualifiedRow implements Fields {
                 currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
     }
 
-    /** What a row of terms marks its stock's price or its option's strike in. Null for any other figure. */
+    /** Whether a price or a strike has a currency's sign or code in its cell. */
+    boolean marksACurrency() {
+        return Stream.of("price", "strike").anyMatch(column -> CurrencyMark.in(row.cell(column)) != null);
+    }
+
+    /** What a row of terms marks its stock's price in. Null for any other figure. */
     private @Nullable Denomination unitsOfStock(String column, @Nullable Instrument defined) {
-        if (column.equals("strike")) {
-            String name = row.has("underlying") ? name("underlying") : defined == null ? null : defined.underlying();
-            Instrument underlying = name == null ? null : directory.find(name);
-            return underlying == null || underlying.kind() != Kind.STOCK ? null : Denomination.of(underlying);
-        } else if (!column.equals("price") || kind() != Kind.STOCK) {
+        if (!column.equals("price") || kind() != Kind.STOCK) {
             return null;
         }
         return Denomination.ofStock(

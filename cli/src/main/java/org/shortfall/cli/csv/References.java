@@ -27,6 +27,7 @@ import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
+import org.shortfall.model.naming.Denomination;
 
 /** Holds a file's rows to the {@link Validator}, with the instruments that the cluster and the file itself define. */
 final class References {
@@ -76,6 +77,17 @@ final class References {
 
         nameHashes.add(RowKey.wideHash(instrument.instrument()));
         instruments.merge(instrument.instrument(), instrument, (old, given) -> changesFx(old, given) ? old : given);
+    }
+
+    /** An option on a stock that is marked in pence may itself be in pence or in pounds, as its multiplier has it. */
+    void requireNoOptionOnPence(InstrumentChange change) {
+        Instrument terms = termsAfter(change);
+        Instrument under = terms.kind().isOption() ? instruments.get(terms.underlying()) : null;
+        if (under != null && Denomination.of(under).inHundredths()) {
+            throw new InvalidInputException(
+                    "%s is marked in %s, so give its option's price and strike with no currency, in the units of its multiplier"
+                            .formatted(under.instrument(), Denomination.of(under)));
+        }
     }
 
     /** Refuses a row that could never be right. A fact about an unknown instrument is not one: it only waits. */

@@ -428,21 +428,18 @@ class UnclearFilesTest {
             kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,£72.50 | price=7250
             kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,7250p  | price=7250
             price~THAMES,£4.60                                       | price=460
-            kind,underlying,expiry,price,strike~C,call,THAMES,2027-03-19,9,£4.60 | strike=460
+            kind,underlying,expiry,price,strike~C,call,THAMES,2027-03-19,9,£4.60 | with no currency
+            kind,underlying,expiry,price,strike~C,call,THAMES,2027-03-19,£0.09,460 | with no currency
+            kind,multiplier,currency,price,underlying,expiry,strike~C,put,10,GBP,9,AZN,2027-03-19,£70~GBP,fx,,,1.25~AZN,stock,0.01,GBP,7250 | with no currency
             kind,multiplier,currency,price~GBP,fx,,,1.25~AZN,stock,0.01,GBP,€72.50 | is not in the row's currency
             """)
     void aStocksOwnRowIsConvertedBetweenPoundsAndPence(String rest, String expected) {
         assertThat(read(RowKind.INSTRUMENTS, "instrument," + rest, input -> {
                     InstrumentChange change = (InstrumentChange) input;
-                    return change.strike() == null
-                            ? "price="
-                                    + Decimals.toBigDecimal(change.price())
-                                            .stripTrailingZeros()
-                                            .toPlainString() + "."
-                            : "strike="
-                                    + Decimals.toBigDecimal(change.strike())
-                                            .stripTrailingZeros()
-                                            .toPlainString() + ".";
+                    return "price="
+                            + Decimals.toBigDecimal(change.price())
+                                    .stripTrailingZeros()
+                                    .toPlainString() + ".";
                 }))
                 .contains(expected.contains("=") ? expected + "." : expected);
     }
