@@ -17,6 +17,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.UnknownTime;
 
 /** Positions that had a cut-off come again without it. Each file is written as the letters of its instruments. */
@@ -82,6 +83,20 @@ class RepeatedOpeningTest {
         desk.rig.apply(new Account("B", Method.RULES, BigDecimal.TEN), new OpeningPosition("B", "001", "X", 100));
 
         assertThat(desk.send(new OpeningPosition("A", "1", "X", 100))).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void aRowMayComeAgainUnderANewSymbol() {
+        open("XY");
+        desk.send(new SymbolChange("Y", "W"));
+        assertThat(flagsAnEarlierFill("XW")).isFalse();
+    }
+
+    @Test
+    void orUnderANameThatWasDefinedOnlyLater() {
+        open("XW");
+        desk.send(new SymbolChange("Y", "W"));
+        assertThat(flagsAnEarlierFill("XW")).isFalse();
     }
 
     private void open(String files) {

@@ -390,6 +390,19 @@ final class Author {
                 && sums.stream().anyMatch(sum -> cents(sum).abs().compareTo(new BigDecimal(amount).abs()) == 0);
     }
 
+    /** So it is with a trade that has the figures of another which is amended. */
+    boolean isJustAnAmendedTrade(Call call) {
+        Deal lost = deals.get(call.time());
+        return lost != null
+                && deals.values().stream()
+                        .filter(other -> !other.equals(lost) && !other.latest.equals(other.original))
+                        .anyMatch(other -> Stream.of("account", "instrument", "price")
+                                .allMatch(column -> other.original
+                                        .cells()
+                                        .get(column)
+                                        .equals(lost.original.cells().get(column))));
+    }
+
     private void pay(Event.Payment payment) {
         for (String account : new TreeSet<>(opened)) {
             List<Model.Unpaid> due = model.account(account).dividends.stream()

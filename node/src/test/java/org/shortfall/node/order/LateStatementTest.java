@@ -14,6 +14,7 @@ import static org.shortfall.node.order.SmallWeeks.statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small weeks in which a true statement or payment meets a late input. Each once ended wrong, with no flag. */
 class LateStatementTest {
@@ -232,6 +233,24 @@ class LateStatementTest {
                         new Event.Price(TUESDAY, "AAA", -18, false),
                         new Event.Split(WEDNESDAY, "AAA", 1, 2),
                         new Event.CashMerger(THURSDAY, "AAA")));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a trade that nobody sent is missed by a statement if a busted one has just its figures",
+            withExceptions = AssertionError.class)
+    void aLostTradeMayBeJustLikeABustedOne() {
+        Week week = late(
+                List.of(),
+                opening("AAA"),
+                purchase(TUESDAY, "BBB", 100),
+                purchase(TUESDAY + When.HOUR, "BBB", 100),
+                new Event.Amendment(WEDNESDAY, TUESDAY, 0, 0, false),
+                statement(THURSDAY));
+        Map<String, List<Integer>> arrivals =
+                Map.of(TUESDAY + When.HOUR + " trade", List.of(), WEDNESDAY + " amendment", List.of(FRIDAY));
+        assertThat(Verdict.of(week.withDelivery(arrivals, List.of())))
+                .noneMatch(verdict -> verdict.kind().fails());
     }
 
     private static void assertEnds(Verdict.Kind kind, Week week) {

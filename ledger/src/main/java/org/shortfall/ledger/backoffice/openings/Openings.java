@@ -75,7 +75,11 @@ public final class Openings {
         }
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(
-                account, instrument, Fingerprints.of(account, book, spelling, millionths, 0), latestActionNs);
+                account,
+                instrument,
+                Fingerprints.of(account, book, instrument, millionths, 0),
+                Fingerprints.of(account, book, spelling, millionths, 0),
+                latestActionNs);
         List<Integer> likeBooks = millionths != 0 && state.versions.has(RuleChange.OPENINGS_IN_LIKE_BOOKS)
                 ? alikeBooks.othersLike(book)
                 : List.of();

@@ -101,8 +101,13 @@ public final class UndatedOpenings {
         }
     }
 
-    /** @param latestActionNs the time of the instrument's latest split or dividend so far */
-    void openedWith(int account, int instrument, long fingerprint, long latestActionNs) {
+    /**
+     * Follows each opening position.
+     *
+     * @param asUndefined the fingerprint that the row had if it first came before its name meant this instrument
+     * @param latestActionNs the time of the instrument's latest split or dividend so far
+     */
+    void openedWith(int account, int instrument, long fingerprint, long asUndefined, long latestActionNs) {
         if (!isInForce()) {
             return;
         }
@@ -112,7 +117,7 @@ public final class UndatedOpenings {
             loaded(account);
             holders.add(instrument, account);
         } else if (of(account).rows != OpeningRows.DATED) {
-            if (!datedRows.has(account, fingerprint)) {
+            if (!datedRows.has(account, fingerprint) && !datedRows.has(account, asUndefined)) {
                 setRows(account, OpeningRows.UNDATED);
                 loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
                 holders.add(instrument, account);
@@ -122,7 +127,7 @@ public final class UndatedOpenings {
             }
         } else if (latestActionNs > Math.max(cutOffNs, of(account).statedNs)) {
             // The cut-off was sent before that action and this row after it, so a new row may be from a later file.
-            if (!datedRows.has(account, fingerprint)) {
+            if (!datedRows.has(account, fingerprint) && !datedRows.has(account, asUndefined)) {
                 doubt(account, cutOffNs);
             }
         } else if (hasOneCutOff()) {

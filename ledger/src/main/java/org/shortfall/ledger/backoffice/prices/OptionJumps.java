@@ -217,7 +217,7 @@ public final class OptionJumps {
                 && !table.isBlank(id)
                 && !table.isSuspect(id)
                 && IntStream.of(id, instruments.get(id).terms().underlying())
-                        .allMatch(each -> instruments.latestTick(each).timeNs() < conversion.effectiveNs());
+                        .allMatch(each -> isPricedBefore(each, conversion.effectiveNs()));
         OptionQuote trusted = isKept ? table.latest(id) : null;
         convert.run();
         if (trusted != null) {
@@ -303,5 +303,12 @@ public final class OptionJumps {
     private long delivered(int id) {
         Terms option = instruments.get(id).terms();
         return Rules.delivered(option, instruments.mark(option.underlying()));
+    }
+
+    /** A dividend at that very time lowers an older price, and dates it then. */
+    private boolean isPricedBefore(int id, long effectiveNs) {
+        long timeNs = instruments.latestTick(id).timeNs();
+        return timeNs < effectiveNs
+                || (Ticks.mayBeLoweredFrom(effectiveNs, timeNs) && state.dividends.latestPaidNs(id) >= effectiveNs);
     }
 }
