@@ -1287,9 +1287,11 @@ class BookerTest {
         assertFlagged("ACME 10", "BETA -10");
     }
 
-    @Test
-    void legsThatAreReadBeforeTheirShardHasGivenItsTracesAreStillFlagged() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void legsThatAreReadBeforeTheirShardHasGivenItsTracesAreStillCompared(boolean hasItsOwnLegs) {
         book(summary("17=S"));
+        book(hasItsOwnLegs ? new String[] {report("17=L"), sale("17=M")} : new String[0]);
         AtomicBoolean isAsked = new AtomicBoolean();
         ShortfallClient slow = (ShortfallClient) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -1303,7 +1305,8 @@ class BookerTest {
                         : method.invoke(cluster.client, args));
         booker = new Booker(session, slow, new ClusterDirectory(slow, 1));
         book(report("17=1|37=O1"));
-        assertFlagged("ACME 20", "BETA -10");
+        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 20", "BETA -10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(!hasItsOwnLegs);
     }
 
     @Test

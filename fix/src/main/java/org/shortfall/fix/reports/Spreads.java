@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
@@ -114,27 +113,18 @@ final class Spreads {
         }
     }
 
-    /** About the summaries whose legs may have passed for plain fills, as those were read before these traces. */
-    List<UnbookedReport> doubtsOfUnseen(List<FillTrace> traces) {
-        return traces.stream()
-                .filter(trace -> trace.form() == Form.SUMMARY && trace.isBooked())
-                .filter(trace -> trace.fills().stream().anyMatch(leg -> plain.hasTwin(leg, true, 0, isOtherThan(trace)))
-                        || trace.fills().stream().allMatch(leg -> plain.hasTwin(leg, false, 0, isOtherThan(trace))))
-                .map(FillTrace::id)
-                .map(id -> new UnbookedReport(
-                        id.source(),
-                        id.tradeDate(),
-                        "",
-                        id.account(),
-                        null,
-                        "",
-                        "the legs of summary " + id.execId() + " may be booked under another " + Field.ORDER_ID
-                                + " too"))
-                .toList();
-    }
-
-    private static Predicate<String> isOtherThan(FillTrace summary) {
-        return order -> !order.equals(summary.order());
+    /** Reads a fill again that was booked before {@link #recall}. Returns a doubt if it would have been rejected. */
+    Optional<UnbookedReport> readAgain(Notice.Traded traded) {
+        Execution fill = traded.execution();
+        ExecutionId id = fill.id();
+        if (!isLikeASummarysLeg(fill, traded.order())) {
+            var _ = addIfPlain(fill, traded.order());
+            return Optional.empty();
+        }
+        String cause = "execution %s is booked, and may be a summary's leg under another %s"
+                .formatted(id.execId(), Field.ORDER_ID);
+        return Optional.of(
+                new UnbookedReport(id.source(), id.tradeDate(), "", id.account(), id.side(), fill.instrument(), cause));
     }
 
     /** Returns false, and adds nothing, if its order may be a spread. */
@@ -160,7 +150,7 @@ final class Spreads {
      */
     Step fill(Notice.Traded traded, boolean wasRefused) {
         Execution fill = traded.execution();
-        if (!traded.isLeg() && mayBeUnmarkedLeg(fill, traded.order())) {
+        if (!traded.isLeg() && isLikeASummarysLeg(fill, traded.order()) && !sightings.has(fill.id())) {
             return leftInDoubt(List.of(fill));
         }
         if (!traded.isLeg() && !wasRefused && addIfPlain(fill, traded.order())) {
@@ -290,7 +280,7 @@ final class Spreads {
     }
 
     /** With no mark either, a fill is tied to a summary only by its time, or by being the last of all its legs. This is on the hot path. */
-    private boolean mayBeUnmarkedLeg(Execution fill, String order) {
+    private boolean isLikeASummarysLeg(Execution fill, String order) {
         Summary summary = summaries.isEmpty() ? null : summaries.get(new Figures(fill));
         if (summary == null
                 || turns - summary.order.turn >= NEARBY_ORDERS
@@ -298,12 +288,11 @@ final class Spreads {
                 || hasSummary(fill.id(), order)) {
             return false;
         }
-        boolean isTied = SpreadOrder.isSameTime(summary.legs.getFirst().timeNs(), fill.timeNs())
+        return SpreadOrder.isSameTime(summary.legs.getFirst().timeNs(), fill.timeNs())
                 || (summary.legs.size() > 1
                         && summary.legs.stream()
                                 .allMatch(
                                         leg -> new Figures(leg).equals(new Figures(fill)) || isPlainFill(leg, false)));
-        return isTied && !sightings.has(fill.id());
     }
 
     private boolean areAllPlainFills(List<Execution> legs) {

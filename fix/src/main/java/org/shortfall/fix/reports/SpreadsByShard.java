@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +35,8 @@ final class SpreadsByShard {
         @Nullable
         CompletableFuture<List<FillTrace>> answer;
 
-        /** Fills have been read without the traces. */
-        boolean isLate;
+        /** Those that have been read without the traces. */
+        final Set<Notice.Traded> lateFills = new LinkedHashSet<>();
     }
 
     private final String source;
@@ -73,7 +74,7 @@ final class SpreadsByShard {
                 if (!(notice instanceof Notice.Traded traded) || traded.isLeg() || answersInTime(number)) {
                     recall(number);
                 } else {
-                    shard(number).isLate = true;
+                    shard(number).lateFills.add(traded);
                     late.add(number);
                 }
             }
@@ -87,7 +88,7 @@ final class SpreadsByShard {
             return true;
         }
         CompletableFuture<Boolean> isAnswered = ask(number).handle((_, failure) -> failure == null);
-        return shard.isLate
+        return !shard.lateFills.isEmpty()
                 ? isAnswered.getNow(false)
                 : isAnswered.completeOnTimeout(false, PATIENCE_MS, MILLISECONDS).join();
     }
@@ -96,14 +97,11 @@ final class SpreadsByShard {
     void recall(int number) {
         Shard shard = shard(number);
         if (shard.recalledAt != logons.get()) {
-            List<FillTrace> traces = ask(number).join();
-            if (shard.isLate) {
-                lateDoubts.addAll(shard.spreads.doubtsOfUnseen(traces));
-            }
-            shard.spreads.recall(traces);
+            shard.spreads.recall(ask(number).join());
+            shard.lateFills.forEach(fill -> shard.spreads.readAgain(fill).ifPresent(lateDoubts::add));
             shard.recalledAt = shard.askedAt;
             shard.answer = null;
-            shard.isLate = false;
+            shard.lateFills.clear();
         }
     }
 

@@ -41,10 +41,26 @@ final class TradeCharges {
         boolean isInDoubt() {
             return isFromSummaries.containsValue(true) && !busted.isEmpty();
         }
+
+        /** Some venues give all their trades one OrderID. */
+        void add(Trade fill) {
+            if (sizes.size() <= ExecutionId.MOST_LEGS) {
+                sizes.putIfAbsent(fill.instrument(), fill.exactQuantity().abs().millionths());
+            }
+        }
+
+        void bust(ExecutionId leg) {
+            if (busted.size() < MOST_BUSTED) {
+                busted.add(leg);
+            }
+        }
     }
 
     /** What a trade's reports stated in the form that is not booked: the sum for each sort. */
     record PassedOver(SortedMap<String, BigDecimal> sums) {}
+
+    /** An order with this many busted legs is no longer searched for whole fills, and stays in doubt. */
+    private static final int MOST_BUSTED = 64;
 
     private final Sections state;
     private final Charges own;
@@ -173,11 +189,9 @@ final class TradeCharges {
             }
         }
         Order order = order(trade, named);
-        order.sizes.putIfAbsent(
-                root.original().instrument(),
-                root.original().exactQuantity().abs().millionths());
+        order.add(root.original());
         if (root.booked() == null) {
-            order.busted.add(trade);
+            order.bust(trade);
         }
         choose(order, own.of(root.original()), false).stream()
                 .filter(charge -> charge.amount().signum() != 0)
@@ -192,7 +206,7 @@ final class TradeCharges {
             String name = orderOfTrade.of(trade);
             if (name != null) {
                 Order order = order(trade, name);
-                order.busted.add(trade);
+                order.bust(trade);
                 save(trade, name, order);
             }
         }
@@ -205,7 +219,10 @@ final class TradeCharges {
 
     private void save(ExecutionId trade, String name, Order order) {
         Order before = order(trade, name);
-        wholeBusts.removeFrom(order.busted, order.sizes);
+        boolean isNews = !order.equals(before) || order.busted.contains(trade);
+        if (isNews && order.isInDoubt() && order.busted.size() < MOST_BUSTED) {
+            wholeBusts.removeFrom(order.busted, order.sizes);
+        }
         if (order.equals(before)) {
             return;
         }
