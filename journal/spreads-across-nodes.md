@@ -18,7 +18,7 @@ A node tied a summary to its legs in its memory, and each fix had saved one more
 
 `BookedLegs` stays. Its aliases tie marked legs of one time at any distance, and on another session.
 
-A shard that is down at a Logon must not hold up the others' fills. So plain fills wait a second for its traces, and are then read without. Their batch is not settled until the traces have come and been compared with them.
+A shard that is down at a Logon must not hold up the others' fills. So plain fills wait a second for its traces, and are then read without. Their batch is not settled until the traces have come, and the fills have been read again by the ordinary rule.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package org.shortfall.fix;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
@@ -37,7 +38,7 @@ record Bookmark(
         return new Bookmark(
                 saved.firstMissing(),
                 saved.next(),
-                new Landmark(saved.landmark(), saved.fingerprint()),
+                new Landmark(saved.landmark(), saved.fingerprint(), saved.trade()),
                 !copy.isOpen(),
                 copy.isOpen() ? saved.dropped() : List.of(),
                 saved.answersProbes(),
@@ -54,7 +55,8 @@ record Bookmark(
                 dropped,
                 answersProbes,
                 resendsReports,
-                unprovenSkip);
+                unprovenSkip,
+                landmark.trade());
     }
 
     /** The same, but not past this message. */
@@ -88,15 +90,28 @@ record Bookmark(
 
         private final int number;
         private final @Nullable LongSupplier fingerprint;
+        private final IntSupplier trade;
 
         /** @param fingerprint 0 if no report is known, and then all from {@code number} on is to be read again */
         Landmark(int number, long fingerprint) {
-            this(number, fingerprint == 0 ? null : () -> fingerprint);
+            this(number, fingerprint, 0);
         }
 
-        Landmark(int number, @Nullable LongSupplier fingerprint) {
+        /** @param trade see {@link SessionBookmark} */
+        Landmark(int number, long fingerprint, int trade) {
             this.number = number;
-            this.fingerprint = fingerprint;
+            this.fingerprint = fingerprint == 0 ? null : () -> fingerprint;
+            this.trade = () -> trade;
+        }
+
+        Landmark(FixEnvelope message) {
+            number = message.number();
+            fingerprint = message.isReport() ? message::fingerprint : null;
+            trade = message::tradeHash;
+        }
+
+        int trade() {
+            return trade.getAsInt();
         }
 
         int number() {

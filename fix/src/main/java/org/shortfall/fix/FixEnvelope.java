@@ -3,6 +3,7 @@ package org.shortfall.fix;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Set;
+import java.util.stream.Stream;
 import quickfix.MessageUtils;
 import quickfix.SessionID;
 import quickfix.field.ExecRefID;
@@ -89,6 +90,11 @@ record FixEnvelope(String text, String type, int number) {
             }
         }
         return sum == 0 ? 1 : sum;
+    }
+
+    /** The same even if the counterparty builds its copy anew: Account, ExecID, LastPx, LastQty, TradeDate, XmlData and TradeReportID. It is never 0. */
+    int tradeHash() {
+        return Stream.of(1, 17, 31, 32, 75, 213, 571).map(this::field).toList().hashCode() | 1;
     }
 
     /** BodyLength, CheckSum, PossDupFlag, SendingTime, PossResend, OrigSendingTime and LastMsgSeqNumProcessed. */

@@ -149,7 +149,7 @@ final class Link {
 
     private void takeNumbered(FixEnvelope message, boolean isResent) {
         if (!message.isAdmin()) {
-            Landmark mark = new Landmark(message.number(), message.isReport() ? message::fingerprint : null);
+            Landmark mark = new Landmark(message);
             if (isResent && mark.isKnown()) {
                 forerunners.onResent(mark);
             }

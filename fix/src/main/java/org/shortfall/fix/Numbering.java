@@ -81,6 +81,10 @@ final class Numbering {
     private static final class Recovery {
         boolean landmarkFound;
         boolean landmarkGone;
+
+        /** What came in its place tells of the same trade in other words. */
+        boolean landmarkRebuilt;
+
         boolean reportResent;
         int firstResent = Integer.MAX_VALUE;
         int skipped;
@@ -198,6 +202,7 @@ final class Numbering {
     boolean onApplication(Landmark message) {
         int number = message.number();
         boolean known = isChecking(number) && message.equals(landmark) && !missing.contains(number);
+        recovery.landmarkRebuilt |= isChecking(number) && landmark.trade() != 0 && landmark.trade() == message.trade();
         if (message.isKnown() && number < next && !has(number)) {
             recovery.reportResent = true;
             recovery.firstResent = Math.min(recovery.firstResent, number);
@@ -438,7 +443,9 @@ final class Numbering {
                         recovery.firstSkipped,
                         "it has no report from before %d, and skipped %s"
                                 .formatted(recovery.firstResent, messages(recovery.skipped)));
-            } else if (recovery.firstUnshown < recovery.firstResent && !listener.isKnownNumbering()) {
+            } else if (recovery.firstUnshown < recovery.firstResent
+                    && !recovery.landmarkRebuilt
+                    && !listener.isKnownNumbering()) {
                 listener.onLoss(
                         recovery.firstUnshown,
                         "it has no report from before %d, and its numbering may be a new one"

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.fix.ModelTrades.Report;
@@ -53,6 +55,24 @@ class AnySpreadTest {
                     return;
                 }
             }
+        }
+    }
+
+    @Test
+    void theOrdersOfEveryShardCountTowardsTheDistanceBetweenTwoForms() {
+        String near = TRADERS.getFirst();
+        String far = TRADERS.getLast();
+        List<String> bodies = new ArrayList<>(
+                List.of("17=1|37=1|55=ELM|54=1|31=50|1=" + near, "17=2|37=2|55=OAK|54=2|31=51|1=" + near));
+        IntStream.range(3, 150).forEach(n -> bodies.add("17=%d|37=%d|55=ELM|54=1|31=50|1=%s".formatted(n, n, far)));
+        bodies.add("17=S|37=S|442=3|54=1|31=1|1=%s|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51"
+                .formatted(near));
+        List<String> messages = bodies.stream()
+                .map(body -> RawVenue.frame(SESSION, 1, "8", "150=F|32=100|60=20270105-14:00:00|" + body + "|"))
+                .toList();
+        try (Play play = new Play(new Timeline(0))) {
+            play.book(messages, Integer.MAX_VALUE);
+            assertThat(play.shardOf(near).margin(near).reasons()).isEmpty();
         }
     }
 

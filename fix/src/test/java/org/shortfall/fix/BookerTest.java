@@ -1241,6 +1241,35 @@ class BookerTest {
         assertEquity("0");
     }
 
+    /** S is a summary with leg prices, and U one without. The digits are legs, and a and b their busts. */
+    @ParameterizedTest
+    @CsvSource({"U1a2, true", "1a2S, true", "1Sa2, true", "abU12, false", "ab12S, false", "U1a2b, false"})
+    void bustsOfASpreadsLegsMayComeInAnyOrder(String order, boolean isFlagged) {
+        Map<Character, String> messages = Map.of(
+                'S', summary("17=S|12=10"),
+                'U', unpriced("17=S|12=10"),
+                '1', report("17=1|442=2"),
+                '2', sale("17=2|442=2"),
+                'a', report("17=A|150=H|19=1"),
+                'b', sale("17=B|150=H|19=2"));
+        order.chars().forEach(each -> book(messages.get((char) each)));
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
+        assertEquity("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnchargedSummaryKeepsItsOwnLegs(boolean restarts) {
+        book(unpriced("17=S"), report("17=1|442=2"), sale("17=2|442=2"));
+        if (restarts) {
+            restart();
+        }
+        book(unpriced("17=T|12=40"), report("17=3|442=2"), sale("17=4|442=2"));
+        book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=2"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-40");
+    }
+
     @Test
     void aCorrectionThatChargesNothingChoosesNoForm() {
         book(report("17=1|442=2|12=0"), sale("17=2|442=2|12=0"), report("17=C|150=G|19=1|442=2|12=0"));

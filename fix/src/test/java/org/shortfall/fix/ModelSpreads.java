@@ -24,6 +24,7 @@ final class ModelSpreads implements VenueTrades {
         final Order order;
         final String made = ModelTrades.TIME.format(time.now());
         final long size = pick(List.of(100L, 100L, 300L));
+        final boolean isFree = time.chance(0.2);
         final long[] prices;
         final boolean[] isBusted;
 
@@ -41,7 +42,7 @@ final class ModelSpreads implements VenueTrades {
         }
 
         long commission() {
-            return chargesLegs || (chargesSummary && prices.length > 1) ? size / 50 : 0;
+            return !isFree && (chargesLegs || (chargesSummary && prices.length > 1)) ? size / 50 : 0;
         }
     }
 

@@ -187,7 +187,18 @@ class NumberingTest {
     }
 
     @Test
-    void soItIsIfTheConnectionEndsBeforeTheNumberingIsChecked() {
+    void aReportThatIsBuiltAnewForItsResendIsNoLoss() {
+        logOn();
+        numbering.onApplication(new Bookmark.Landmark(make(true), 77, 5));
+        numbering.onLogout();
+        logOn();
+        numbering.onApplication(new Bookmark.Landmark(2, 78, 5));
+        resend(100, true);
+        assertThat(losses).allMatch(cause -> cause.contains("no Logout seen"));
+    }
+
+    @Test
+    void aLostStoreIsALossIfTheConnectionEndsBeforeTheNumberingIsChecked() {
         beginANumberingPastTheOld();
         numbering = startAt(numbering.bookmark());
         logOn();

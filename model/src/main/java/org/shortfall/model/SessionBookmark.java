@@ -13,6 +13,7 @@ import java.util.List;
  * @param answersProbes the counterparty has been seen to answer a TestRequest
  * @param resendsReports it has been seen to resend a report
  * @param unprovenSkip the first number that it gap-filled over an absence before it had shown that; otherwise zero
+ * @param trade a hash of what names the last report's trade, or zero if that is not known
  */
 public record SessionBookmark(
         int firstMissing,
@@ -22,7 +23,8 @@ public record SessionBookmark(
         List<Integer> dropped,
         boolean answersProbes,
         boolean resendsReports,
-        int unprovenSkip) {
+        int unprovenSkip,
+        int trade) {
     public static final int MOST_DROPPED_RUNS = 32;
     public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
 
@@ -34,7 +36,7 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0);
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0);
     }
 
     public SessionBookmark {

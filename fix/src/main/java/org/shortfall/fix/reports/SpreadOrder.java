@@ -19,13 +19,16 @@ final class SpreadOrder {
     private final Map<ExecutionId, Execution> summarised = new LinkedHashMap<>();
     private final Map<ExecutionId, ExecutionId> twins = new HashMap<>();
 
-    /** The summaries whose charges wait for a leg, by the second of their time. */
+    /** The summaries with no leg prices that wait for a leg, by the second of their time. */
     private final Map<Long, Map<ExecutionId, FillTrace>> unpriced = new HashMap<>();
 
     /** By second, the reports of the leg that came first. Each fill of the spread has one. */
     private final Map<Long, List<Execution>> firstLegs = new HashMap<>();
 
+    /** Each first leg goes with the oldest such summary of its time, charged or not, and these hold that both ways. */
     private final Map<ExecutionId, FillTrace> borne = new HashMap<>();
+
+    private final Map<ExecutionId, ExecutionId> bearers = new HashMap<>();
     private final Map<ExecutionId, FillTrace> summaries = new HashMap<>();
 
     boolean hasSummary;
@@ -44,9 +47,10 @@ final class SpreadOrder {
         trace.fills().forEach(leg -> add(leg, isSummary));
         if (isSummary
                 && summaries.putIfAbsent(trace.id(), trace) == null
-                && !trace.charges().isEmpty()) {
+                && trace.fills().isEmpty()) {
             unpriced.computeIfAbsent(secondOf(trace.timeNs()), _ -> new LinkedHashMap<>())
                     .put(trace.id(), trace);
+            legsFor(trace).findFirst().ifPresent(leg -> give(trace, leg));
         }
     }
 
@@ -57,6 +61,7 @@ final class SpreadOrder {
             firstLegs
                     .computeIfAbsent(secondOf(leg.timeNs()), _ -> new ArrayList<>())
                     .add(leg);
+            waitingFor(leg).findFirst().ifPresent(summary -> give(summary, leg.id()));
         }
     }
 
@@ -74,31 +79,35 @@ final class SpreadOrder {
                 .filter(summary -> !summary.charges().isEmpty());
     }
 
-    /** The legs that may yet be given a summary's charges, oldest first. */
-    List<ExecutionId> freeLegsFor(FillTrace summary) {
+    /** The leg that goes with a summary, and then those of its time that go with none, oldest first. */
+    Stream<ExecutionId> legsFor(FillTrace summary) {
         long timeNs = summary.timeNs();
-        return around(timeNs)
-                .flatMap(second -> firstLegs.getOrDefault(second, List.of()).stream())
-                .filter(leg -> isSameTime(leg.timeNs(), timeNs) && !borne.containsKey(leg.id()))
-                .map(Execution::id)
-                .toList();
+        return Stream.concat(
+                Stream.ofNullable(bearers.get(summary.id())),
+                around(timeNs)
+                        .flatMap(second -> firstLegs.getOrDefault(second, List.of()).stream())
+                        .filter(leg -> isSameTime(leg.timeNs(), timeNs) && !borne.containsKey(leg.id()))
+                        .map(Execution::id));
     }
 
     void give(FillTrace summary, ExecutionId leg) {
+        ExecutionId before = bearers.put(summary.id(), leg);
+        if (before != null) {
+            borne.remove(before, summary);
+        }
         borne.put(leg, summary);
         unpriced.getOrDefault(secondOf(summary.timeNs()), new HashMap<>()).remove(summary.id());
     }
 
-    /** The one whose charges this leg bears, or else those of its time that wait for a leg, oldest first. */
-    List<FillTrace> unpricedFor(Execution leg) {
-        FillTrace own = borne.get(leg.id());
-        if (own != null || unpriced.isEmpty()) {
-            return Stream.ofNullable(own).toList();
-        }
+    Optional<FillTrace> borneBy(Execution leg) {
+        return Optional.ofNullable(borne.get(leg.id()));
+    }
+
+    /** The summaries of its time that have no leg, oldest first. */
+    Stream<FillTrace> waitingFor(Execution leg) {
         return around(leg.timeNs())
                 .flatMap(second -> unpriced.getOrDefault(second, Map.of()).values().stream())
-                .filter(summary -> isSameTime(summary.timeNs(), leg.timeNs()))
-                .toList();
+                .filter(summary -> isSameTime(summary.timeNs(), leg.timeNs()));
     }
 
     private static long secondOf(long timeNs) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,17 @@ final class Spreads {
     private final SequencedMap<Figures, Summary> summaries = new LinkedHashMap<>();
 
     private int recentFills;
-    private long turns;
 
-    Spreads(Sightings sightings) {
+    /** How often the session has turned to another order, at any shard. */
+    private final AtomicLong sessionTurns;
+
+    /** The same in this shard's traces, which say nothing of the other shards' orders. */
+    private long recalledTurns;
+
+    private boolean isRecalling;
+
+    Spreads(Sightings sightings, AtomicLong sessionTurns) {
+        this.sessionTurns = sessionTurns;
         this.sightings = sightings;
         booked = new BookedLegs(sightings);
     }
@@ -103,6 +112,7 @@ final class Spreads {
     void recall(List<FillTrace> traces) {
         Set<ExecutionId> plainIds =
                 traces.isEmpty() ? Set.of() : plain.ids(traces.getFirst().id().source());
+        isRecalling = true;
         for (FillTrace trace : traces) {
             SpreadOrder known = recent.get(new Key(trace.id(), trace.order()));
             boolean isPlain = trace.form() == Form.PLAIN;
@@ -111,6 +121,20 @@ final class Spreads {
                 withOrder(trace.id(), trace.order(), order -> remember(trace, order));
             }
         }
+        isRecalling = false;
+    }
+
+    private long turns() {
+        return sessionTurns.get() + recalledTurns;
+    }
+
+    private long nextTurn() {
+        if (isRecalling) {
+            recalledTurns++;
+        } else {
+            sessionTurns.incrementAndGet();
+        }
+        return turns();
     }
 
     /** Reads a fill again that was booked before {@link #recall}. Returns a doubt if it would have been rejected. */
@@ -130,7 +154,7 @@ final class Spreads {
     /** Returns false, and adds nothing, if its order may be a spread. */
     private boolean addIfPlain(Execution fill, String order) {
         if (order.isEmpty()) {
-            plain.add(fill, NO_ORDER, ++turns);
+            plain.add(fill, NO_ORDER, nextTurn());
             return true;
         }
         List<Execution> last = plain.of(fill.id(), order, 1);
@@ -138,8 +162,7 @@ final class Spreads {
                 || (!last.isEmpty() && !last.getFirst().instrument().equals(fill.instrument()))) {
             return false;
         }
-        turns += last.isEmpty() ? 1 : 0;
-        plain.add(fill, order, turns);
+        plain.add(fill, order, last.isEmpty() ? nextTurn() : turns());
         return true;
     }
 
@@ -262,7 +285,7 @@ final class Spreads {
     /** Some venues give the legs other OrderIDs than their summary, and then nothing certain ties the two. */
     private boolean mayBeAnotherOrders(List<Execution> legs, boolean isSummary) {
         return recent.reversed().values().stream()
-                .takeWhile(order -> turns - order.turn < NEARBY_ORDERS)
+                .takeWhile(order -> turns() - order.turn < NEARBY_ORDERS)
                 .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
     }
 
@@ -271,7 +294,7 @@ final class Spreads {
         if (trace.isBooked() && trace.form() == Form.SUMMARY) {
             trace.fills().forEach(leg -> summaries.putLast(new Figures(leg), new Summary(order, trace.fills())));
         } else if (trace.isBooked() && trace.form() != Form.MARKED_LEG) {
-            plain.add(trace.fills().getFirst(), trace.order(), turns);
+            plain.add(trace.fills().getFirst(), trace.order(), turns());
         }
         while (summaries.size() > MOST_RECENT_FILLS) {
             summaries.pollFirstEntry();
@@ -283,7 +306,7 @@ final class Spreads {
     private boolean isLikeASummarysLeg(Execution fill, String order) {
         Summary summary = summaries.isEmpty() ? null : summaries.get(new Figures(fill));
         if (summary == null
-                || turns - summary.order.turn >= NEARBY_ORDERS
+                || turns() - summary.order.turn >= NEARBY_ORDERS
                 || summary.order.hasReport()
                 || hasSummary(fill.id(), order)) {
             return false;
@@ -301,7 +324,7 @@ final class Spreads {
 
     /** The legs of an order that has a summary of its own are accounted for. */
     private boolean isPlainFill(Execution leg, boolean isAtItsTime) {
-        return plain.hasTwin(leg, isAtItsTime, turns - NEARBY_ORDERS, order -> !hasSummary(leg.id(), order));
+        return plain.hasTwin(leg, isAtItsTime, turns() - NEARBY_ORDERS, order -> !hasSummary(leg.id(), order));
     }
 
     private boolean hasSummary(ExecutionId report, String order) {
@@ -407,7 +430,7 @@ final class Spreads {
             plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.add(fill, false));
         }
         recentFills -= known == null ? 0 : known.size();
-        order.turn = known != null && known.turn == turns ? turns : ++turns;
+        order.turn = known != null && known.turn == turns() ? turns() : nextTurn();
         recent.putLast(key, order);
         try {
             return action.apply(order);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -28,7 +29,7 @@ final class SpreadsByShard {
     private static final long PATIENCE_MS = 1000;
 
     private final class Shard {
-        final Spreads spreads = new Spreads(sightings);
+        final Spreads spreads = new Spreads(sightings, turns);
         int askedAt;
         int recalledAt;
 
@@ -43,6 +44,7 @@ final class SpreadsByShard {
     private final ShortfallClient client;
     private final Sightings sightings;
     private final Map<Integer, Shard> shards = new HashMap<>();
+    private final AtomicLong turns = new AtomicLong();
     private final AtomicInteger logons = new AtomicInteger(1);
     private final Set<Input> lateDoubts = ConcurrentHashMap.newKeySet();
 

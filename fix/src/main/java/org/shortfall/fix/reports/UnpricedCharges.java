@@ -25,7 +25,16 @@ record UnpricedCharges(Sightings sightings) {
 
     /** It may be the leg that a summary's have waited for. */
     void ofLeg(Execution leg, SpreadOrder order, Consumer<Input> notes) {
-        order.unpricedFor(leg).forEach(summary -> giveToALeg(order, summary, notes));
+        Optional<FillTrace> own =
+                order.borneBy(leg).filter(summary -> !summary.charges().isEmpty());
+        own.ifPresent(summary -> giveToALeg(order, summary, notes));
+        // That summary may have had a leg which is forgotten.
+        if (own.isPresent() && order.borneBy(leg).isEmpty()) {
+            order.waitingFor(leg).findFirst().ifPresent(next -> {
+                order.give(next, leg.id());
+                ofLeg(leg, order, notes);
+            });
+        }
     }
 
     void ofSummary(Notice.Spread spread, Optional<SpreadOrder> known, Consumer<Input> notes) {
@@ -46,7 +55,7 @@ record UnpricedCharges(Sightings sightings) {
     /** Returns false if there is none yet. Another copy of the session, or this one before a restart, may have chosen one. */
     private boolean giveToALeg(SpreadOrder order, FillTrace summary, Consumer<Input> notes) {
         List<ExecutionId> names = onEitherSide(summary.id().derived(OrderFill.SUMMARY));
-        List<ExecutionId> legs = order.freeLegsFor(summary);
+        List<ExecutionId> legs = order.legsFor(summary).toList();
         sightings.fetch(Stream.concat(names.stream(), legs.stream().map(leg -> leg.derived(BEARER)))
                 .toList());
         ExecutionId bearer = sightings.among(names).stream()

@@ -35,8 +35,13 @@ final class TradeCharges {
      * @param isFromSummaries by sort of charge
      * @param sizes of its first fill in each instrument, in millionths
      * @param busted the legs that are busted while others of their fill stand
+     * @param seemWhole the latest of the other busted legs. One more leg of their fill may yet be reported
      */
-    record Order(SortedMap<String, Boolean> isFromSummaries, SortedMap<String, Long> sizes, List<ExecutionId> busted) {
+    record Order(
+            SortedMap<String, Boolean> isFromSummaries,
+            SortedMap<String, Long> sizes,
+            List<ExecutionId> busted,
+            List<ExecutionId> seemWhole) {
         /** No report says what one leg's share of a summary's charges was. */
         boolean isInDoubt() {
             return isFromSummaries.containsValue(true) && !busted.isEmpty();
@@ -44,6 +49,8 @@ final class TradeCharges {
 
         /** Some venues give all their trades one OrderID. */
         void add(Trade fill) {
+            seemWhole.forEach(this::bust);
+            seemWhole.clear();
             if (sizes.size() <= ExecutionId.MOST_LEGS) {
                 sizes.putIfAbsent(fill.instrument(), fill.exactQuantity().abs().millionths());
             }
@@ -60,7 +67,7 @@ final class TradeCharges {
     record PassedOver(SortedMap<String, BigDecimal> sums) {}
 
     /** An order with this many busted legs is no longer searched for whole fills, and stays in doubt. */
-    private static final int MOST_BUSTED = 64;
+    private static final int MOST_BUSTED = 128;
 
     private final Sections state;
     private final Charges own;
@@ -214,14 +221,21 @@ final class TradeCharges {
 
     private Order order(ExecutionId trade, String name) {
         Order known = orders.of(OrderFill.fromReports(trade, name));
-        return known == null ? new Order(new TreeMap<>(), new TreeMap<>(), new ArrayList<>()) : known;
+        return known == null
+                ? new Order(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>())
+                : known;
     }
 
     private void save(ExecutionId trade, String name, Order order) {
         Order before = order(trade, name);
         boolean isNews = !order.equals(before) || order.busted.contains(trade);
         if (isNews && order.isInDoubt() && order.busted.size() < MOST_BUSTED) {
+            order.seemWhole.addAll(order.busted);
             wholeBusts.removeFrom(order.busted, order.sizes);
+            order.seemWhole.removeAll(order.busted);
+            order.seemWhole
+                    .subList(0, Math.max(0, order.seemWhole.size() - ExecutionId.MOST_LEGS))
+                    .clear();
         }
         if (order.equals(before)) {
             return;

@@ -55,9 +55,13 @@ final class WholeBusts {
         return Stream.iterate(1, number -> number <= ExecutionId.MOST_LEGS, number -> number + 1)
                 .map(number -> ExecutionId.ofLeg(summary, number))
                 .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
-                .flatMap(name -> Stream.of(Side.values())
-                        .map(side -> new ExecutionId(leg.source(), leg.tradeDate(), name, leg.account(), side)))
-                .flatMap(name -> root(name).stream());
+                .map(name -> Stream.of(Side.values())
+                        .flatMap(side ->
+                                root(new ExecutionId(leg.source(), leg.tradeDate(), name, leg.account(), side))
+                                        .stream())
+                        .toList())
+                .takeWhile(found -> !found.isEmpty())
+                .flatMap(List::stream);
     }
 
     /** With no summary to name them, a fill's legs are those of one time whose sizes are in the order's ratio. */
