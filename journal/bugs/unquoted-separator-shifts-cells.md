@@ -8,3 +8,4 @@
 - **Cost:** A file whose rows all end with a comma that its header lacks, and all have cells such as `100,150.25`, is refused.
 - **Left:** A row that also leaves out its empty last cell is just like one whose book is 500.
 - **The first fix** took `ESH7,100` for a number, and counted only rows with two numbers side by side as signs of a closing comma. A second tester (a model) found that it refused ordinary files.
+  The second missed `US$1,500`, so a currency's mark is now taken off as it is in any number.

@@ -7,3 +7,4 @@
 - **Test:** `UnclearFilesTest.aRowThatWaitsClaimsItsMultiplier` and `aPositionThatWaitsKeepsItsChecks`.
 - **Cost:** A value shows a multiplier to about 1%, so fees in it can raise a false flag for an uneven one. A future that is not defined yet is refused if its value is negative and its quantity is not.
 - **The first fix had three faults,** which a second tester (a model) found. Only a trade's release compared the claim, so every position that waited stayed flagged. A mark in euros or 32nds refused the file. And a claim outlived the bust of its only row. `DropCopyInputsTest` has the first and the last.
+  The same tester then found that it outlived a correction of the row's symbol too.

@@ -12,6 +12,7 @@ import org.shortfall.model.Account;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Instrument;
@@ -93,6 +94,19 @@ class DropCopyInputsTest {
         buy(id("drop", "2", "B"), "NEW");
         for (String account : List.of("A", "B")) {
             desk.send(new ExecutionBust(id("drop", "9", account), "1"));
+        }
+        assertThat(flagged()).containsExactly("B");
+        desk.send(Instrument.stock("NEW", 10 * ONE));
+        assertThat(flagged()).containsExactly("B");
+    }
+
+    @Test
+    void orWithACorrectionOfItsSymbolButNotOfItsSize() {
+        for (String account : List.of("A", "B")) {
+            desk.send(new StatedTerms(id("drop", "1", account), "NEW", "in JPY"));
+            buy(id("drop", "1", account), "NEW");
+            String symbol = account.equals("A") ? "ACME" : "NEW";
+            desk.send(new ExecutionCorrection(id("drop", "9", account), "1", symbol, 6, 10 * ONE, 0));
         }
         assertThat(flagged()).containsExactly("B");
         desk.send(Instrument.stock("NEW", 10 * ONE));

@@ -24,7 +24,6 @@ import org.shortfall.storage.ForkCopy;
 import org.shortfall.storage.History;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
-import org.shortfall.storage.WatchedDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -11,7 +11,7 @@ import org.shortfall.model.InvalidInputException;
  * Some files end every row with a comma too.
  */
 final class Widths {
-    private static final String AROUND = "[-+(\u2212\\p{Sc} ]*(?:[A-Z]{3} )?%s[-)\\p{Sc} ]*(?:[A-Z]{2,3})?";
+    private static final String AROUND = "[-+(\u2212 ]*%s[-) ]*(?:CR|DR)?";
     private static final Pattern NUMBER = Pattern.compile(AROUND.formatted("[0-9.]+,[0-9.]+"));
     private static final Pattern THOUSANDS =
             Pattern.compile(AROUND.formatted("[1-9][0-9]{0,2},[0-9]{3}(?:\\.[0-9]+)?"));
@@ -56,10 +56,15 @@ final class Widths {
         return judgedBy.get() > narrowest.get();
     }
 
+    private static String withoutCurrency(String text) {
+        CurrencyMark mark = CurrencyMark.in(text);
+        return mark == null ? text : mark.number();
+    }
+
     private static String cutIn(List<String> cells, Pattern number) {
         return IntStream.range(1, cells.size())
                 .mapToObj(place -> cells.get(place - 1) + "," + cells.get(place))
-                .filter(number.asMatchPredicate())
+                .filter(text -> number.matcher(withoutCurrency(text)).matches())
                 .findFirst()
                 .orElse("");
     }

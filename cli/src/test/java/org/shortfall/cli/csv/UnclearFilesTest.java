@@ -376,6 +376,7 @@ class UnclearFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             book~A,OAK,200,~A,ELM,-1,500,        | '-1,500' may be one number
+            book~A,OAK,200,~A,ELM,US$1,500,      | 'US$1,500' may be one number
             book~A,ELM,-1,500,                   | '-1,500' may be one number
             book,~A,ELM,1,500,,                  | '1,500' may be one number
             book~A,OAK,200,,~A,ELM,1,500,,~A,FIR,1,5,  | '1,500' may be one number

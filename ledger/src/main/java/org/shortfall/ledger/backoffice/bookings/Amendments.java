@@ -287,13 +287,13 @@ final class Amendments {
             return;
         }
         if (!isDoubted || suspense.holdsLike(booked)) {
+            Optional<Suspense.Waiting> waiting = suspense.waitingLike(booked);
             if (corrected == null) {
-                Optional<Suspense.Waiting> waiting = suspense.waitingLike(booked);
                 bookings.reverse(booked);
-                waiting.ifPresent(unchecked::withdrawn);
             } else {
                 bookings.correct(booked, corrected);
             }
+            waiting.ifPresent(unchecked::withdrawn);
         }
         kept.put(
                 booked.id(),

@@ -42,7 +42,7 @@ public record UncheckedTerms(Sections state) {
         }
     }
 
-    /** Follows a bust or a dismissal. A claim comes ahead of its rows, so a later one is for a row that is still to come. */
+    /** Follows a bust, a correction or a dismissal. A claim comes ahead of its rows, so a later one is for a row that is still to come. */
     public void withdrawn(Suspense.Waiting waiting) {
         Optional<String> instrument = instrumentOf(waiting.input());
         if (instrument.isEmpty()

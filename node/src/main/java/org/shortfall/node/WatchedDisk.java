@@ -1,4 +1,4 @@
-package org.shortfall.storage;
+package org.shortfall.node;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -12,9 +12,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.shortfall.storage.Disk;
+import org.shortfall.storage.DiskFile;
+import org.shortfall.storage.StorageException;
 
 /** Reads a folder that may hang, as on a dead mount. A call that takes too long fails, and so does every other until that one ends. */
-public final class WatchedDisk implements Disk {
+final class WatchedDisk implements Disk {
     private static final Executor CALLS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("watched-disk").daemon().factory());
 
@@ -23,7 +26,7 @@ public final class WatchedDisk implements Disk {
     private final Watch watch;
 
     /** Opening the folder may hang too, so each call does it. */
-    public WatchedDisk(String name, Supplier<Disk> folder, Duration patience) {
+    WatchedDisk(String name, Supplier<Disk> folder, Duration patience) {
         this(name, folder, new Watch(name, patience));
     }
 
