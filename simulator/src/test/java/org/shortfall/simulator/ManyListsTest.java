@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.StreamSink;
 
 class ManyListsTest {
     /** Each holds every account in shortfall until it is answered, so a slow answer must put off the next list. */
@@ -33,5 +38,58 @@ class ManyListsTest {
             assertThat(tags.getLast().timeNs() - tags.getFirst().timeNs()).isGreaterThan(400 * Timeline.MS);
             machine.queryDelayNs = 0;
         });
+    }
+
+    @Test
+    void theShortfallsAreNotListedAgainWhileASubscriberIsBusyWithTheLastList() {
+        Scenario.play(1, s -> {
+            Busy sink = new Busy();
+            s.simulation
+                    .machines
+                    .getFirst()
+                    .call(service -> service.subscribe(OptionalLong.empty(), Gate.after(1), sink));
+            s.run(2000);
+            assertThat(sink.lists).isOne();
+
+            sink.isBusy = false;
+            s.run(2000);
+            assertThat(sink.lists).isEqualTo(2);
+        });
+    }
+
+    private static final class Busy implements StreamSink {
+        boolean isBusy;
+        int lists;
+
+        @Override
+        public boolean wantsShortfalls() {
+            return true;
+        }
+
+        @Override
+        public boolean isBusyWithShortfalls() {
+            return isBusy;
+        }
+
+        @Override
+        public void onShortfalls(Tag tag, List<Answer> accounts, long agedAtNs) {
+            lists++;
+            isBusy = true;
+        }
+
+        @Override
+        public void onList(Tag tag, List<Answer> accounts, List<Answer> doubtful, long agedAtNs) {}
+
+        @Override
+        public void onChanges(Tag tag, List<Answer> changes, List<Answer> flagged, long agedAtNs) {}
+
+        @Override
+        public void onHeartbeat(Tag tag, int priceAgeMs, List<Reason> staleReasons, long agedAtNs) {}
+
+        @Override
+        public void onGap(String reason) {}
+
+        @Override
+        public void onFailure(Failure failure) {}
     }
 }

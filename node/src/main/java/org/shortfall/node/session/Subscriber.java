@@ -2,7 +2,9 @@ package org.shortfall.node.session;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
@@ -23,6 +25,11 @@ import org.shortfall.transport.Connection;
 final class Subscriber implements StreamSink {
     private static final long MAX_UNENCODED_ANSWERS = 1_000_000;
     private static final int OVERHEAD_BYTES = 2048;
+    /** Crossings and heartbeats wait while a list is searched for updates, so that gets only a part of the time. */
+    private static final int REST_PER_WORK = 7;
+
+    private static final long MOST_REST_NS = TimeUnit.SECONDS.toNanos(5);
+
     private static final Failure BEHIND = Failure.unavailable("the node can't keep up with this subscription");
 
     private final Request.Subscribe request;
@@ -34,6 +41,8 @@ final class Subscriber implements StreamSink {
     private final AtomicLong unencodedAnswers = new AtomicLong();
     private final AtomicBoolean ended = new AtomicBoolean();
     private final ShortfallUpdates updates;
+    private final AtomicInteger listsInHand = new AtomicInteger();
+    private volatile long restsUntilNs = System.nanoTime();
     private Runnable cancellation = () -> {};
 
     /** Confined to the encoder. */
@@ -85,7 +94,19 @@ final class Subscriber implements StreamSink {
 
     @Override
     public void onShortfalls(Tag tag, List<Answer> accounts, long agedAtNs) {
+        long queuedNs = System.nanoTime();
+        listsInHand.incrementAndGet();
         queue(Response.Event.UPDATES, ageless(tag, accounts, List.of()), agedAtNs);
+        encoder.execute(() -> {
+            long nowNs = System.nanoTime();
+            restsUntilNs = nowNs + Math.min(MOST_REST_NS, REST_PER_WORK * (nowNs - queuedNs));
+            listsInHand.decrementAndGet();
+        });
+    }
+
+    @Override
+    public boolean isBusyWithShortfalls() {
+        return listsInHand.get() > 0 || System.nanoTime() - restsUntilNs < 0;
     }
 
     @Override

@@ -25,7 +25,12 @@ public interface StreamSink {
         return false;
     }
 
-    /** Every account in shortfall as of the latest epoch, a few times a second while there are new epochs. */
+    /** While any subscriber is, the shortfalls are not listed again. */
+    default boolean isBusyWithShortfalls() {
+        return false;
+    }
+
+    /** Every account in shortfall as of the latest epoch, up to ten times a second while there are new epochs. */
     default void onShortfalls(Tag tag, List<Answer> accounts, long agedAtNs) {}
 
     /** At least every 50 ms: nothing else happened up to this tag. The age is that of the oldest feed in use. */

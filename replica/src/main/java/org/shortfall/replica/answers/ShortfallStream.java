@@ -147,7 +147,9 @@ public final class ShortfallStream {
         if (lastSwept == null || following.isEmpty()) {
             return;
         }
-        if (repeated != null && following.stream().anyMatch(subscription -> subscription.sink.wantsShortfalls())) {
+        if (repeated != null
+                && following.stream().anyMatch(subscription -> subscription.sink.wantsShortfalls())
+                && following.stream().noneMatch(subscription -> subscription.sink.isBusyWithShortfalls())) {
             repeated.onHeartbeat(lastSwept);
         }
         Answers.Aging aging = answers.now(false);
