@@ -8,3 +8,4 @@
 - **Test:** `TextIdentitiesIT.aSegmentThatEveryNodeHasLostIsMadeAgainFromTheJournal`.
 - **Considered:** going on without that date's identities. Any replica that had the file would judge repeats otherwise, so the loss would have to be journaled, by a shard that can apply nothing.
 - **Left:** if the history of all three has also been dropped, with no archive, the identities exist only in backups, and the shard waits. Going on would book each resent execution of that date twice, or refuse them all.
+  `TextIdentitiesIT.aShardGoesOnWithoutASegmentThatIsBeyondAllHistory` is expected to fail. With the segment left in place, it passes.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
@@ -180,6 +181,37 @@ class TextIdentitiesIT {
 
         requireRepeats("a");
         assertThat(segmentsOf("a1")).contains(lost);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shard waits if every node has lost a segment that no history goes back to",
+            withExceptions = AssertionError.class)
+    void aShardGoesOnWithoutASegmentThatIsBeyondAllHistory() throws Exception {
+        try (ShortfallClient client = client()) {
+            // Idle accounts fill the journal until every node has dropped the executions from its history.
+            while (!folder.config().nodes().stream()
+                    .allMatch(node -> !Files.exists(data(node.name()).resolve("journal-000000000001"))
+                            && History.open(FileDisk.readOnly(data(node.name())), null).snapshots().stream()
+                                    .allMatch(snapshot -> snapshot.position() > EXECUTIONS.size()))) {
+                client.submitAll(BULK).join();
+            }
+        }
+        nodes.parallelStream().forEach(Node::close);
+        nodes.clear();
+        Files.move(temp.resolve("archive"), temp.resolve("lost-archive"));
+        Files.createDirectory(temp.resolve("archive"));
+        String lost = segmentsOf("a1").getFirst();
+        for (NodeConfig node : folder.config().nodes()) {
+            Files.delete(data(node.name()).resolve("fill-index").resolve(lost));
+        }
+
+        start(1);
+
+        try (ShortfallClient client = client()) {
+            assertThat(client.submit(new Account("NEW", Method.RULES, BigDecimal.ZERO)))
+                    .succeedsWithin(Duration.ofSeconds(20));
+        }
     }
 
     @Test
