@@ -29,6 +29,22 @@ Two of the failures were the test's own. It asked that a deposit be unflagged an
 
 The test's first version failed in about one run in twenty. Its finds are in [bugs/](bugs).
 
+## Wide weeks
+
+After those fixes, seeds 100,000 to 141,000 found nothing, so the generator was widened. A negative seed gives a wide week, and the plain seeds keep theirs. A wide week has more statements, amendments and payments, and may have:
+
+- a second vendor's copy of each split and dividend, a dividend that is taken back, and a split that is withdrawn;
+- a special dividend, one at the instant of a split, and equal dividends of two stocks;
+- a plain change of symbol, and changes that state their time;
+- an opening in several calls, one of cash alone, and a row of it again with no cut-off;
+- cash that states its purpose, and a delivered option that is also settled at its value;
+- trades and cash whose reports never come, whatever dividends and amendments there are.
+
+Its first 1,000 seeds had five failing runs that were the product's, and later ranges about one in 3,000. Their causes are in [bugs/](bugs), and `RareWeeksTest` keeps a seed for each.
+
+It was narrowed three times after a failure. A report is not lost if it is just a dividend's amount, or has the account, instrument and price of an amended trade: [neither gives a sign](bugs/no-sign-in-the-back-office.md), and each has a test that is expected to fail.
+A false dividend is not like an earlier true one, which the manual refuses. An account that may owe cash gets its position of 0, as the manual asks.
+
 ## Choices
 
 | Question | Tried or weighed | Chosen |

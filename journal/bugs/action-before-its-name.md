@@ -6,4 +6,5 @@
 - **Fix:** The deciding shard keeps such refusals, in `NamelessActions`, and raises them when the name comes to mean something. A newly defined instrument gets only those whose time is still to come.
 - **Test:** `ActionOrderTest.anActionThatCameBeforeItsNameFlagsTheHoldersUntilItIsSentAgain`, and the two after it.
 - **Weighed:** Booking it then would apply an input that was answered `refused`. Raising past actions at a definition would flag each stock that is first bought in the days after a dividend, if the vendor's file lists the whole market.
+- **Judged no bug:** A tester of this change (a model) sent the split by `load`, which checks a file's names first. It exits with 1, names the row and sends nothing, as for any bad file, so the cluster can't flag what it never heard. The manual now says so.
 - **Cost:** Up to 4 rows for each of 16,384 names.

@@ -5,4 +5,5 @@
 - **Cause:** A settlement is dated by its arrival, so the calls were a break. Taking them out takes out their proceeds, and there was no cash break to put those back.
 - **Fix:** Without cash, a contract that had expired and has been settled is no break. One that may have turned into cash, such as a stock that was settled since, holds the breaks back. One that left before its expiry date, or is out of the money, is taken out as before.
 - **Test:** `PositionsOnlyTest`.
+- **What failed:** The first fix took a contract for expired all through its last day. A tester of that change (a model) transferred one out that morning, and the account kept its settlement. Before 20:00 UTC the breaks are now held back.
 - **Weighed:** Dating a settlement by the expiry date would refuse each statement that still lists the contract that evening.

@@ -1,6 +1,7 @@
 package org.shortfall.ledger;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Inventory.Article;
 import org.shortfall.protocol.service.Inventory.Use;
@@ -49,6 +51,9 @@ import org.shortfall.protocol.service.Inventory.Use;
 public final class FrozenHoldings {
     /** A book can't drop an account, so the scratch one is replaced after this many. */
     private static final int ACCOUNTS_PER_SCRATCH = 256;
+
+    /** New York's close in summer, in UTC. Earlier on its last day a contract may have expired, or may still have been live. */
+    private static final long CLOSE_NS = Duration.ofHours(20).toNanos();
 
     /** Finds the later postings in a node's files, for a cut-off from which the shard no longer keeps them all. */
     @FunctionalInterface
@@ -224,7 +229,13 @@ public final class FrozenHoldings {
         } else if (terms.expiryDay() > JournalDays.dayAt(cutOffNs)) {
             return Use.HELD;
         } else if (settlement != null) {
-            return settlement.awaitsDeliveries() ? Use.ENDING : Use.EXPIRED;
+            boolean hadClosed = cutOffNs - terms.expiryDay() * Times.NS_PER_DAY >= CLOSE_NS;
+            // One that has paid nothing leaves the same cash either way.
+            return !settlement.awaitsDeliveries()
+                            && (hadClosed
+                                    || (settlement.price() == 0 && terms.kind().isOption()))
+                    ? Use.EXPIRED
+                    : Use.ENDING;
         }
         boolean isInTheMoney = terms.kind().isOption()
                 && market.isListed(terms.underlying())

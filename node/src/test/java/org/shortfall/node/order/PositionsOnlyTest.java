@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.Break;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.Statement;
@@ -53,6 +54,15 @@ class PositionsOnlyTest {
 
         assertThat(apply(23 * HOUR)).singleElement().returns(false, Break::heldBack);
         assertCash("1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 13, 19})
+    void oneThatIsGoneBeforeTheCloseOfItsLastDayMayHaveDoneEither(int hour) {
+        hold("C90");
+        send("expiries", "instrument", "C90", "price", 10);
+
+        assertThat(apply(DAY + hour * HOUR)).singleElement().returns(true, Break::heldBack);
     }
 
     @ParameterizedTest

@@ -36,7 +36,7 @@ public record Inventory(
         CURRENCY,
         /** It had been turned into cash by the cut-off. */
         SETTLED,
-        /** Its expiry date had come by the cut-off, and it has been settled since. So a statement may have it as cash. */
+        /** It had expired by the cut-off, and it has been settled since. So a statement may have it as cash. */
         EXPIRED,
         /** It may have turned into cash or shares by the cut-off, or else have left the account for nothing. */
         ENDING,
