@@ -80,6 +80,9 @@ public final class Openings {
                 Fingerprints.of(account, book, instrument, millionths, 0),
                 Fingerprints.of(account, book, spelling, millionths, 0),
                 latestActionNs);
+        if (spelling != instrument && keepsSpellings(account)) {
+            state.undated.datedRows.add(account, spelt(account, book, spelling, instrument, millionths));
+        }
         List<Integer> likeBooks = millionths != 0 && state.versions.has(RuleChange.OPENINGS_IN_LIKE_BOOKS)
                 ? alikeBooks.othersLike(book)
                 : List.of();
@@ -242,9 +245,32 @@ public final class Openings {
                 isCarried(instrument) ? price : null,
                 names.instruments().formerOwners.of(spelling).stream()
                         .map(FormerNames.Former::instrument)
+                        .filter(owner -> !wasOpenedByAnotherRow(account, book, spelling, owner, millionths))
                         .toList(),
                 state.versions.has(RuleChange.NAMES_HAVE_SPANS),
                 trades.missedByOpening(position, cutOffNs(account), instrument, millionths));
+    }
+
+    /** After a split one contract has another's old symbol, and an account may open with as many of each. */
+    private boolean wasOpenedByAnotherRow(int account, int book, int spelling, int owner, long millionths) {
+        if (!keepsSpellings(account)
+                || !state.instruments.isListed(owner)
+                || !names.instruments().survives(owner)) {
+            return false;
+        }
+        int own = names.instruments().spellings().id(names.instruments().nameAt(owner, cutOffNs(account)));
+        return own != spelling && state.undated.datedRows.has(account, spelt(account, book, own, owner, millionths));
+    }
+
+    private boolean keepsSpellings(int account) {
+        return !names.instruments().formerOwners.isEmpty()
+                && cutOffNs(account) != 0
+                && state.versions.has(RuleChange.ONE_CUT_OFF_FOR_AN_OPENING);
+    }
+
+    /** A row's fingerprint with the name that it came under. */
+    private static long spelt(int account, int book, int spelling, int instrument, long millionths) {
+        return Fingerprints.of(account, book, instrument, millionths, spelling + 1L);
     }
 
     private long cutOffNs(int account) {
