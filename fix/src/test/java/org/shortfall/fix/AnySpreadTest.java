@@ -5,21 +5,25 @@ import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.CLUSTER;
 import static org.shortfall.fix.VenueRun.SESSION;
 
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.fix.ModelTrades.Report;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.model.Account;
 import org.shortfall.model.Method;
+import org.shortfall.protocol.service.Query;
 
 /** A seed's spreads, corrections and busts are booked again and again, and each time the node dies one input later. */
 class AnySpreadTest {
@@ -36,8 +40,37 @@ class AnySpreadTest {
     void aFailoverAtAnyPointLeavesExactFiguresAndOnlyTheFlagsThatTheManualSays(long seed) {
         Timeline time = new Timeline(seed);
         ModelSpreads trades = new ModelSpreads(time, TRADERS);
+        List<String> messages = messagesOf(trades, time, 20);
+        for (int inputs = 0; ; inputs++) {
+            try (Play play = new Play(new Timeline(1000 * seed + inputs))) {
+                boolean hasDied = play.book(messages, inputs);
+                play.check(trades, "after a death at input %d of %s".formatted(inputs, messages));
+                if (!hasDied) {
+                    return;
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("moreSeeds")
+    void soDoesASecondCopyThatBooksBetweenAnyTwoLookUpsOfTheFirst(long seed) {
+        Timeline time = new Timeline(seed);
+        ModelSpreads trades = new ModelSpreads(time, TRADERS);
+        List<String> messages = messagesOf(trades, time, 60);
+        try (Play play = new Play(time)) {
+            play.bookTwoCopies(messages);
+            play.check(trades, "with two copies of " + messages);
+        }
+    }
+
+    static LongStream moreSeeds() {
+        return LongStream.range(FIRST, FIRST + 8L * SEEDS);
+    }
+
+    private static List<String> messagesOf(ModelSpreads trades, Timeline time, int most) {
         List<Report> reports = new ArrayList<>();
-        for (int count = time.random.nextInt(3, 20); count > 0; count--) {
+        for (int count = time.random.nextInt(3, most); count > 0; count--) {
             reports.add(trades.next());
             time.pass(Duration.ofMillis(time.random.nextInt(time.chance(0.2) ? 2000 : 20)));
         }
@@ -47,15 +80,7 @@ class AnySpreadTest {
             String sent = ModelTrades.TIME.format(time.now());
             messages.add(RawVenue.frame(SESSION, messages.size() + 1, report.type(), sent, report.body()));
         }
-        for (int inputs = 0; ; inputs++) {
-            try (Play play = new Play(new Timeline(1000 * seed + inputs))) {
-                boolean hasDied = play.book(messages, inputs);
-                play.check(trades, "after a death at input %d of %s".formatted(inputs, reports));
-                if (!hasDied) {
-                    return;
-                }
-            }
-        }
+        return messages;
     }
 
     @Test
@@ -113,8 +138,33 @@ class AnySpreadTest {
             return first.isDead();
         }
 
+        void bookTwoCopies(List<String> messages) {
+            Booker second = bookerAt(start("b2"));
+            AtomicInteger secondsNext = new AtomicInteger();
+            ShortfallClient client = start("a1").client();
+            ShortfallClient overtaken = (ShortfallClient) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, (_, method, args) -> {
+                        if (args != null && args.length == 3 && args[1] instanceof Query.Reported && time.chance(0.4)) {
+                            secondsNext.set(bookSome(second, messages, secondsNext.get(), 12));
+                        }
+                        return method.invoke(client, args);
+                    });
+            Booker first = new Booker(SESSION, overtaken, new ClusterDirectory(client, 1));
+            for (int next = 0; next < messages.size(); ) {
+                next = bookSome(first, messages, next, 16);
+                while (secondsNext.get() < next && time.chance(0.8)) {
+                    secondsNext.set(bookSome(second, messages, secondsNext.get(), 3));
+                }
+            }
+            second.book(messages.subList(secondsNext.get(), messages.size())).join();
+        }
+
         private int bookSome(Booker booker, List<String> messages, int from) {
-            int end = Math.min(messages.size(), from + time.random.nextInt(1, 6));
+            return bookSome(booker, messages, from, 6);
+        }
+
+        private int bookSome(Booker booker, List<String> messages, int from, int most) {
+            int end = Math.min(messages.size(), from + time.random.nextInt(1, most));
             try {
                 booker.book(messages.subList(from, end)).join();
                 return end;

@@ -1271,6 +1271,40 @@ class BookerTest {
     }
 
     @Test
+    void loneBustsInTwoFillsOfOneSecondAreNoWholeFill() {
+        String later = "|" + at(0, "12:00:00.500");
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
+        book(unpriced("17=T|12=20" + later), report("17=3|442=2" + later), sale("17=4|442=2" + later));
+        book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=4"));
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With no leg prices, one leg each of two fills of the same time and size pass for a whole fill",
+            withExceptions = AssertionError.class)
+    void loneBustsInTwoFillsOfOneInstantAreNoWholeFill() {
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
+        book(unpriced("17=T|12=20"), report("17=3|442=2"), sale("17=4|442=2"));
+        book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=4"));
+        assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @Test
+    void tracesThatBeginInTheMiddleOfAFillLeaveTheFirstLegTheSame() {
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
+        cluster.buyer(session, account + "b");
+        book(IntStream.range(0, 1999)
+                .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|1=" + account + "b"))
+                .toArray(String[]::new));
+        restart();
+        book(unpriced("17=T|12=20"), report("17=3|442=2"), sale("17=4|442=2"));
+        book(report("17=A|150=H|19=3"), sale("17=B|150=H|19=4"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+    }
+
+    @Test
     void aCorrectionThatChargesNothingChoosesNoForm() {
         book(report("17=1|442=2|12=0"), sale("17=2|442=2|12=0"), report("17=C|150=G|19=1|442=2|12=0"));
         book(summary("17=S|12=10"), report("17=D|150=G|19=1|442=2|12=0"));

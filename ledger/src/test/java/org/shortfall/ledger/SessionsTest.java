@@ -244,6 +244,33 @@ class SessionsTest {
     }
 
     @Test
+    void aFirstCopyThatWasOnlyFarBehindTakesTheLossBack() {
+        Link second = new Link("b1");
+        for (long timeS = 101; timeS < 108; timeS++) {
+            gapsAt(timeS);
+            second.vouch();
+        }
+        assertThat(gapsAt(108)).containsExactly("reset-V");
+        first.reportMadeAt(100, LOGGED_ON, 100L);
+        assertThat(gapsAt(109)).containsExactly("reset-V");
+        first.vouch();
+        assertThat(gapsAt(110)).isEmpty();
+    }
+
+    @Test
+    void aLossThatAThirdNumberingHasAddedToIsNotTakenBack() {
+        for (String node : List.of("b1", "c1")) {
+            Link renumbered = new Link(node);
+            for (int i = 0; i < 7; i++) {
+                gapsAt(nowS + 1);
+                renumbered.vouch();
+            }
+        }
+        first.vouch();
+        assertThat(gapsAt(nowS + 1)).containsExactly("reset-V", "reset-V");
+    }
+
+    @Test
     void aGapThatIsFilledJustBeforeALogoutEnds() {
         first.report(MISSING_MESSAGES, null);
         assertThat(gapsAt(101)).containsExactly("V");

@@ -9,6 +9,7 @@ import java.util.List;
  * @param order empty if it names none
  * @param fills the one that it reports, or a summary's legs if that gives their prices
  * @param isBooked false if its order is booked from the other form
+ * @param isLaterLeg its instrument is not that of its order's first fill
  * @param charges those of a summary that gives no leg a price
  */
 public record FillTrace(
@@ -18,6 +19,7 @@ public record FillTrace(
         long timeNs,
         List<Execution> fills,
         boolean isBooked,
+        boolean isLaterLeg,
         List<Charge> charges)
         implements Input.ForAccount {
     /** Journals hold these names. */
@@ -44,7 +46,11 @@ public record FillTrace(
     }
 
     public static FillTrace of(Execution fill, String order, Form form, boolean isBooked) {
-        return new FillTrace(fill.id(), order, form, fill.timeNs(), List.of(fill), isBooked, List.of());
+        return of(fill, order, form, isBooked, false);
+    }
+
+    public static FillTrace of(Execution fill, String order, Form form, boolean isBooked, boolean isLaterLeg) {
+        return new FillTrace(fill.id(), order, form, fill.timeNs(), List.of(fill), isBooked, isLaterLeg, List.of());
     }
 
     @Override

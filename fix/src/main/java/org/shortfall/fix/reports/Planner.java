@@ -185,11 +185,13 @@ final class Planner {
             case Notice.Traded traded
             when wasRefused || spreads.of(notice.account()).asksAbout(traded) -> {
                 wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
+                wanted.addAll(UnpricedCharges.toLookUp(traded));
                 wanted.addAll(spreads.of(notice.account()).toLookUp(traded.execution(), traded.order(), false));
             }
             case Notice.Spread spread -> {
                 wanted.addAll(Spreads.signs(spread.id(), spread.order()));
                 wanted.addAll(Spreads.namesInAFile(spread));
+                wanted.addAll(UnpricedCharges.toLookUp(spread));
                 for (Execution leg : spread.legs()) {
                     wanted.addAll(spreads.of(notice.account()).toLookUp(leg, spread.order(), true));
                 }

@@ -59,6 +59,12 @@ final class Sightings {
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
     }
 
+    /** Looks them up again. What is known of one shard's is then of one moment, whatever another copy of the session saves. */
+    void refresh(List<ExecutionId> ids) {
+        ids.forEach(known::remove);
+        fetch(ids);
+    }
+
     /** Returns once every shard has it. One from before version 5 refuses it. */
     void announce(StrayAmendment stray) {
         try {

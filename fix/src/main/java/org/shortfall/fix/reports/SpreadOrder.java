@@ -35,6 +35,9 @@ final class SpreadOrder {
     boolean hasMarkedLeg;
     private boolean hasReport;
 
+    /** Empty while only later legs are known, as when the traces begin in the middle of a fill. */
+    private String firstInstrument = "";
+
     /** How many orders the session had turned to when it last turned to this one. */
     long turn;
 
@@ -44,7 +47,13 @@ final class SpreadOrder {
         hasSummary |= isSummary || !trace.isBooked();
         hasReport |= !isSummary || (!trace.isBooked() && !trace.fills().isEmpty());
         hasMarkedLeg |= trace.form() == FillTrace.Form.MARKED_LEG;
-        trace.fills().forEach(leg -> add(leg, isSummary));
+        for (Execution leg : trace.fills()) {
+            if (isSummary) {
+                summarised.putIfAbsent(leg.id(), leg);
+            } else {
+                addReported(leg, trace.isLaterLeg());
+            }
+        }
         if (isSummary
                 && summaries.putIfAbsent(trace.id(), trace) == null
                 && trace.fills().isEmpty()) {
@@ -54,10 +63,14 @@ final class SpreadOrder {
         }
     }
 
-    void add(Execution leg, boolean isInSummary) {
-        hasReport |= !isInSummary;
-        boolean isNew = (isInSummary ? summarised : reported).putIfAbsent(leg.id(), leg) == null;
-        if (isNew && !isInSummary && anyReported().orElseThrow().instrument().equals(leg.instrument())) {
+    boolean isLaterLeg(Execution leg) {
+        return !firstInstrument.isEmpty() && !firstInstrument.equals(leg.instrument());
+    }
+
+    void addReported(Execution leg, boolean isLaterLeg) {
+        hasReport = true;
+        if (reported.putIfAbsent(leg.id(), leg) == null && !isLaterLeg && !isLaterLeg(leg)) {
+            firstInstrument = leg.instrument();
             firstLegs
                     .computeIfAbsent(secondOf(leg.timeNs()), _ -> new ArrayList<>())
                     .add(leg);
@@ -119,7 +132,7 @@ final class SpreadOrder {
                 .boxed();
     }
 
-    /** The same leg in the other form. It is the leg itself if the pair was made elsewhere. */
+    /** The same leg in the other form. It is the leg itself if that is paired with one that is forgotten. */
     Optional<ExecutionId> twinOf(ExecutionId leg) {
         return Optional.ofNullable(twins.get(leg));
     }

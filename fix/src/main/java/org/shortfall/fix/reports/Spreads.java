@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
@@ -203,7 +204,7 @@ final class Spreads {
                         .filter(first -> !first.instrument().equals(fill.instrument()))
                         .isPresent();
         Form form = traded.isLeg() ? Form.MARKED_LEG : isSpread ? Form.UNMARKED_LEG : Form.PLAIN;
-        Step step = take(order, FillTrace.of(fill, traded.order(), form, books));
+        Step step = take(order, FillTrace.of(fill, traded.order(), form, books, order.isLaterLeg(fill)));
         if (!books) {
             return step;
         }
@@ -234,6 +235,7 @@ final class Spreads {
                 spread.timeNs(),
                 legs,
                 isBooked,
+                false,
                 legs.isEmpty() ? charges : List.of());
         return withOrder(spread.id(), spread.order(), order -> {
                     order.hasSummary = true;
@@ -386,17 +388,29 @@ final class Spreads {
     /** The one that it is paired with at the shard, or else the oldest with its figures that is not paired there. */
     private Optional<ExecutionId> findTwin(SpreadOrder order, Execution leg, boolean isSummary, boolean books) {
         ExecutionId id = leg.id();
-        Optional<ExecutionId> saved = books ? Optional.of(id).filter(booked::isPaired) : booked.namedBy(id);
+        List<ExecutionId> others = order.possibleTwinsOf(leg, isSummary);
+        Predicate<ExecutionId> isFree =
+                other -> books ? booked.namedBy(other).orElse(id).equals(id) : !booked.isPaired(other);
+        if (!others.isEmpty() && !isFree.test(others.getFirst())) {
+            // Another copy may have paired it with this very leg since that was looked up.
+            sightings.refresh(Stream.concat(Stream.of(id), others.stream())
+                    .flatMap(BookedLegs::signsOfPair)
+                    .toList());
+        }
+        Optional<ExecutionId> saved = books ? Optional.empty() : booked.namedBy(id);
         if (saved.isPresent()) {
             return saved;
         }
-        List<ExecutionId> others = order.possibleTwinsOf(leg, isSummary);
-        for (int i = 0; i < others.size(); i++) {
-            if (i == 1) {
-                sightings.fetch(others.stream().flatMap(BookedLegs::signsOfPair).toList());
+        if (books && booked.isPaired(id)) {
+            if (!others.isEmpty() && booked.namedBy(others.getFirst()).isEmpty()) {
+                sightings.refresh(others);
             }
-            ExecutionId other = others.get(i);
-            if (books ? booked.namedBy(other).orElse(id).equals(id) : !booked.isPaired(other)) {
+            return others.stream()
+                    .filter(other -> booked.namedBy(other).equals(Optional.of(id)))
+                    .findFirst();
+        }
+        for (ExecutionId other : others) {
+            if (isFree.test(other)) {
                 return Optional.of(other);
             }
             order.pair(other, other);
@@ -427,7 +441,7 @@ final class Spreads {
         SpreadOrder known = recent.get(key);
         SpreadOrder order = known == null ? new SpreadOrder() : known;
         if (known == null) {
-            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.add(fill, false));
+            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.addReported(fill, order.isLaterLeg(fill)));
         }
         recentFills -= known == null ? 0 : known.size();
         order.turn = known != null && known.turn == turns() ? turns() : nextTurn();

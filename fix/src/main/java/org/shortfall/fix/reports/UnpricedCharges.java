@@ -23,6 +23,16 @@ record UnpricedCharges(Sightings sightings) {
     /** A name of a leg that bears a summary's charges, and so must not be given another's. */
     private static final String BEARER = "bearer ";
 
+    /** The names that a summary or a leg may ask for. */
+    static List<ExecutionId> toLookUp(Notice notice) {
+        return switch (notice) {
+            case Notice.Spread spread
+            when spread.legs().isEmpty() -> onEitherSide(spread.id().derived(OrderFill.SUMMARY));
+            case Notice.Traded traded -> List.of(traded.execution().id().derived(BEARER));
+            default -> List.of();
+        };
+    }
+
     /** It may be the leg that a summary's have waited for. */
     void ofLeg(Execution leg, SpreadOrder order, Consumer<Input> notes) {
         Optional<FillTrace> own =
@@ -56,8 +66,13 @@ record UnpricedCharges(Sightings sightings) {
     private boolean giveToALeg(SpreadOrder order, FillTrace summary, Consumer<Input> notes) {
         List<ExecutionId> names = onEitherSide(summary.id().derived(OrderFill.SUMMARY));
         List<ExecutionId> legs = order.legsFor(summary).toList();
-        sightings.fetch(Stream.concat(names.stream(), legs.stream().map(leg -> leg.derived(BEARER)))
-                .toList());
+        if (!legs.isEmpty()
+                && sightings.has(legs.getFirst().derived(BEARER))
+                && sightings.among(names).isEmpty()) {
+            // Another copy may have given it this very summary since that was looked up.
+            sightings.refresh(Stream.concat(names.stream(), legs.stream().map(leg -> leg.derived(BEARER)))
+                    .toList());
+        }
         ExecutionId bearer = sightings.among(names).stream()
                 .flatMap(seen -> sightings.tradeOf(seen).stream())
                 .map(trade -> trade.id().onDay(summary.id().tradeDate().toEpochDay()))

@@ -33,13 +33,13 @@ import org.shortfall.model.Trade;
 final class TradeCharges {
     /**
      * @param isFromSummaries by sort of charge
-     * @param sizes of its first fill in each instrument, in millionths
+     * @param firsts by instrument
      * @param busted the legs that are busted while others of their fill stand
      * @param seemWhole the latest of the other busted legs. One more leg of their fill may yet be reported
      */
     record Order(
             SortedMap<String, Boolean> isFromSummaries,
-            SortedMap<String, Long> sizes,
+            SortedMap<String, WholeBusts.FirstFill> firsts,
             List<ExecutionId> busted,
             List<ExecutionId> seemWhole) {
         /** No report says what one leg's share of a summary's charges was. */
@@ -51,8 +51,10 @@ final class TradeCharges {
         void add(Trade fill) {
             seemWhole.forEach(this::bust);
             seemWhole.clear();
-            if (sizes.size() <= ExecutionId.MOST_LEGS) {
-                sizes.putIfAbsent(fill.instrument(), fill.exactQuantity().abs().millionths());
+            if (firsts.size() <= ExecutionId.MOST_LEGS) {
+                firsts.putIfAbsent(
+                        fill.instrument(),
+                        new WholeBusts.FirstFill(fill.exactQuantity().abs().millionths(), fill.timeNs()));
             }
         }
 
@@ -231,7 +233,7 @@ final class TradeCharges {
         boolean isNews = !order.equals(before) || order.busted.contains(trade);
         if (isNews && order.isInDoubt() && order.busted.size() < MOST_BUSTED) {
             order.seemWhole.addAll(order.busted);
-            wholeBusts.removeFrom(order.busted, order.sizes);
+            wholeBusts.removeFrom(order.busted, order.firsts);
             order.seemWhole.removeAll(order.busted);
             order.seemWhole
                     .subList(0, Math.max(0, order.seemWhole.size() - ExecutionId.MOST_LEGS))

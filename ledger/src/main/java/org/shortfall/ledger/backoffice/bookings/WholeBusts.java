@@ -16,6 +16,9 @@ import org.shortfall.model.Trade;
 
 /** Tells the fills of a spread of which every leg is busted. */
 final class WholeBusts {
+    /** An order's first in one instrument. */
+    record FirstFill(long millionths, long timeNs) {}
+
     private final KeptReports kept;
 
     /** By leg, the ExecID of the summary that gives its price. */
@@ -39,14 +42,13 @@ final class WholeBusts {
         }
     }
 
-    /** @param sizes of a fill of the order, by instrument */
-    void removeFrom(List<ExecutionId> busted, Map<String, Long> sizes) {
+    void removeFrom(List<ExecutionId> busted, Map<String, FirstFill> firsts) {
         for (ExecutionId leg : List.copyOf(busted)) {
             String summary = summaries.of(leg);
             if (summary != null && legsOf(leg, summary).allMatch(each -> each.booked() == null)) {
                 busted.remove(leg);
             } else if (summary == null && busted.contains(leg)) {
-                root(leg).ifPresent(root -> removeFill(root.original(), busted, sizes));
+                root(leg).ifPresent(root -> removeFill(root.original(), busted, firsts));
             }
         }
     }
@@ -64,25 +66,29 @@ final class WholeBusts {
                 .flatMap(List::stream);
     }
 
-    /** With no summary to name them, a fill's legs are those of one time whose sizes are in the order's ratio. */
-    private void removeFill(Trade leg, List<ExecutionId> busted, Map<String, Long> sizes) {
-        List<Trade> fill = sizes.keySet().stream()
+    /** With no summary to name them, a fill's legs are those of one time whose sizes are in the order's ratio. The time is exact if the order's first legs share theirs. */
+    private void removeFill(Trade leg, List<ExecutionId> busted, Map<String, FirstFill> firsts) {
+        boolean isExact =
+                firsts.values().stream().map(FirstFill::timeNs).distinct().count() == 1;
+        List<Trade> fill = firsts.keySet().stream()
                 .flatMap(instrument -> busted.stream()
                         .flatMap(id -> root(id).stream())
                         .map(Kept.Root::original)
                         .filter(other -> other.instrument().equals(instrument)
-                                && OtherNames.isSameTime(other.timeNs(), leg.timeNs())
-                                && scaled(other, leg, sizes).equals(scaled(leg, other, sizes)))
+                                && (isExact
+                                        ? other.timeNs() == leg.timeNs()
+                                        : OtherNames.isSameTime(other.timeNs(), leg.timeNs()))
+                                && scaled(other, leg, firsts).equals(scaled(leg, other, firsts)))
                         .limit(1))
                 .toList();
-        if (fill.size() == sizes.size()) {
+        if (fill.size() == firsts.size()) {
             fill.forEach(each -> busted.remove((ExecutionId) each.id()));
         }
     }
 
-    private static BigInteger scaled(Trade leg, Trade by, Map<String, Long> sizes) {
+    private static BigInteger scaled(Trade leg, Trade by, Map<String, FirstFill> firsts) {
         return BigInteger.valueOf(leg.exactQuantity().abs().millionths())
-                .multiply(BigInteger.valueOf(sizes.getOrDefault(by.instrument(), 0L)));
+                .multiply(BigInteger.valueOf(firsts.getOrDefault(by.instrument(), new FirstFill(0, 0)).millionths));
     }
 
     private Optional<Kept.Root> root(ExecutionId id) {

@@ -57,6 +57,9 @@ final class Connection {
     /** When it was closed, or its gap dismissed. */
     long settledNs = NEVER;
 
+    /** When the connection began that was taken for its new numbering, while that is the session's only such loss. */
+    long rivalOpenedNs = UNDATED;
+
     Connection(SessionProgress first) {
         latest = first;
     }
@@ -160,7 +163,13 @@ final class Connection {
                 .bool(hasCaughtUp)
                 .bool(hasEnded)
                 .signed(writtenOffBefore);
-        out.i64(openedNs).i64(takenNs).i64(heardNs).i64(provedNs).i64(aliveNs).i64(settledNs);
+        out.i64(openedNs)
+                .i64(takenNs)
+                .i64(heardNs)
+                .i64(provedNs)
+                .i64(aliveNs)
+                .i64(settledNs)
+                .i64(rivalOpenedNs);
     }
 
     static Connection read(ByteReader in) {
@@ -175,6 +184,7 @@ final class Connection {
         connection.provedNs = in.i64();
         connection.aliveNs = in.i64();
         connection.settledNs = in.i64();
+        connection.rivalOpenedNs = in.i64();
         return connection;
     }
 }

@@ -55,12 +55,18 @@ public record Gaps(Sections state) {
         }
     }
 
-    void openForNewNumbering(String source, String session, long sinceNs) {
+    /** Returns false if it was open already. */
+    boolean openForNewNumbering(String source, String session, long sinceNs) {
+        Phrase input = Phrase.of(Wording.GAP, ofNewNumbering(session));
+        boolean isNew = state.doubts.ofGaps.all().stream()
+                .noneMatch(gap -> gap.stored().input().equals(input));
+        open(source, ofNewNumbering(session), Phrase.of(Wording.RENUMBERED_SESSION, source, secondOf(sinceNs)));
+        return isNew;
+    }
+
+    static String ofNewNumbering(String session) {
         String gap = "reset-" + session;
-        open(
-                source,
-                gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
-                Phrase.of(Wording.RENUMBERED_SESSION, source, secondOf(sinceNs)));
+        return gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH));
     }
 
     static Instant secondOf(long timeNs) {

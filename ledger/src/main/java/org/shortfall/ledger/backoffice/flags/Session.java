@@ -122,6 +122,8 @@ final class Session {
                 noteGrowth();
             }
         }
+        first(each -> each.aliveNs > each.rivalOpenedNs && (each.isOpen() || each.latest.state() == State.LOGGED_OUT))
+                .ifPresent(this::takeLossBack);
         if (!any(Connection::isWhole) && any(each -> each.mayHaveSentAt(nowNs))) {
             // An older Logon may have been answered by a node that has just died.
             first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0))
@@ -142,9 +144,19 @@ final class Session {
 
     /** The gap has a name of its own, so that catching up does not end it. */
     private void beginAnew(Connection renumbered) {
-        gaps.openForNewNumbering(source, name, provedNs());
+        boolean isOnlyLoss = gaps.openForNewNumbering(source, name, provedNs());
+        for (Connection each : connections) {
+            each.rivalOpenedNs = isOnlyLoss && each.isWhole() ? renumbered.openedNs : Connection.UNDATED;
+        }
         all(Connection::isWhole).forEach(lost -> lost.close(Standing.CLOSED));
         renumbered.standing = Standing.WHOLE;
+    }
+
+    /** A first copy whose reports were only held up has proved to be alive beside the new numbering, so that is a second copy. */
+    private void takeLossBack(Connection first) {
+        gaps.close(Gaps.ofNewNumbering(name));
+        connections.forEach(each -> each.rivalOpenedNs = Connection.UNDATED);
+        first.standing = first.isOpen() ? Standing.WHOLE : first.standing;
     }
 
     private void coverOthers(Connection copy, long nowNs) {
