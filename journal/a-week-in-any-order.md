@@ -40,7 +40,7 @@ After those fixes, seeds 100,000 to 141,000 found nothing, so the generator was 
 - cash that states its purpose, and a delivered option that is also settled at its value;
 - trades and cash whose reports never come, whatever dividends and amendments there are.
 
-Its first 1,000 seeds had five failing runs that were the product's, and later ranges about one in 3,000. Their causes are in [bugs/](bugs), and `RareWeeksTest` keeps a seed for each.
+Its first 1,000 seeds had five failing runs that were the product's, and the next ranges about one in 3,000. The last, of 47,000, had two wrong figures and three false flags. Their causes are in [bugs/](bugs), and `RareWeeksTest` keeps a seed for each.
 
 It was narrowed three times after a failure. A report is not lost if it is just a dividend's amount, or has the account, instrument and price of an amended trade: [neither gives a sign](bugs/no-sign-in-the-back-office.md), and each has a test that is expected to fail.
 A false dividend is not like an earlier true one, which the manual refuses. An account that may owe cash gets its position of 0, as the manual asks.

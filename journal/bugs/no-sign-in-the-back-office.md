@@ -12,13 +12,15 @@ both the same answer: either the first is wrong with no flag, or the ordinary da
 | A call at 100 is settled at 32 for 30, with its stock's last tick at 130 | The official fixing was 132, as a closing auction or a morning's fixing differs from the last tick | Check the clearing house's file. The next statement shows the cash | `OptionSettlementTest.aMisprintNearTheRightPriceIsRefusedOrFlagged` |
 | A dividend of 2% is special, and its row has no `type` | It is the regular yearly dividend, and no option is adjusted | Give `type`, or load the adjustment, which applies without it | `ActionOrderTest.aSpecialDividendThatDoesNotSaySoCallsForTerms` |
 
-## Two coincidences that wide weeks found
+## Three coincidences that wide weeks found
 
 - **A trade that nobody sent has just the figures of one whose bust comes after the statement.** The statement agrees, as it does on an ordinary day when a trade is busted after the cut-off. The inputs are the same, so
   there is no fix. The next statement books it. `LateStatementTest.aLostTradeMayBeJustLikeABustedOne` is expected to fail.
 - **A dividend comes after a statement whose break was just its amount, and then comes cash of that amount too, which is dismissed.** The break was taken for the dividend, so that was never paid. This one has a sign, and
   the other order is mended: a dismissal uses up its break. In this order only the account's worker knew that the amounts matched, and it keeps no trace. Flagging each dismissal that equals a break would flag every late wire.
   A fix is left to try: keep the matched dividend beside the account's unpaid ones. It showed once in about 150,000 wide weeks (seed -182297). `MayBeStatedTest.soItIsIfTheCashComesLast` is expected to fail.
+- **A future that only a statement has has gained just an unpaid dividend's amount.** The balance agrees, so the dividend passes for paid, and is missing until its pay date. If the trade never comes there is no sign, as for a deposit.
+  If it comes and is dismissed, the check that follows dismissed cash would flag it. That is left to try. `RareWeeksTest.aFuturesGainIsNoDividend` is expected to fail.
 
 ## A false flag of the same kind
 

@@ -2,8 +2,10 @@ package org.shortfall.node.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds beyond those of the build that have shown a bug. journal/a-week-in-any-order.md says which. */
 class RareWeeksTest {
@@ -17,5 +19,13 @@ class RareWeeksTest {
             })
     void everyAccountEndsRightOrSaysThatItMayNotBe(long seed) {
         assertThat(AnyOrderTest.run(seed).failures()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dividend passes for paid if a future that only the statement has gained just its amount",
+            withExceptions = AssertionError.class)
+    void aFuturesGainIsNoDividend() {
+        assertThat(AnyOrderTest.run(-259334).failures()).isEmpty();
     }
 }
