@@ -99,6 +99,9 @@ final class FixReceiver {
         if (link != null && link.from.connection().equals(connection)) {
             parts.counts().add(config, Incident.GARBLED);
             link.onTooLong();
+        } else if (handshake != null && handshake.from.connection().equals(connection)) {
+            parts.counts().add(config, Incident.GARBLED);
+            handshake.endsTooLong = true;
         }
     }
 
@@ -252,6 +255,9 @@ final class FixReceiver {
         boolean mustEnd = false;
         for (FixEnvelope message : done.held.subList(1, done.held.size())) {
             mustEnd |= !take(done.from, message);
+        }
+        if (done.endsTooLong) {
+            link.onTooLong();
         }
         return mustEnd ? List.of(done.from) : List.of();
     }

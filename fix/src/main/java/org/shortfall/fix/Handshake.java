@@ -36,6 +36,9 @@ final class Handshake {
     /** What has come, from the counterparty's Logon on. Nothing acts on it until the engine has accepted that. */
     final List<FixEnvelope> held = new ArrayList<>();
 
+    /** Whether a message that is too long came after those. */
+    boolean endsTooLong;
+
     private final Reporter reporter;
     private final Scheduler scheduler;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();

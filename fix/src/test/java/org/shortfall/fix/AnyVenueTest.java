@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.VenueRun.Conduct;
 
 /** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
@@ -63,6 +64,16 @@ class AnyVenueTest {
     void seedsThatOnceLostAFillWithNoFlag(long seed) {
         try (VenueRun run = new VenueRun(seed, Conduct.RECKLESS)) {
             assertThat(run.play()).isZero();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A dead Logon that is accepted late, unknown to the live one at another node, is taken for a loss",
+            withExceptions = AssertionError.class)
+    void twoLogonsThatKnowNothingOfEachOtherFlagNobody() {
+        try (VenueRun run = new VenueRun(3712, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+            assertThat(run.play()).isEqualTo(4);
         }
     }
 

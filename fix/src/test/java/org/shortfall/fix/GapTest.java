@@ -182,8 +182,6 @@ class GapTest {
         String huge = RawVenue.frame(session("HUGE"), 2, "8", "58=" + "x".repeat(300_000) + "|");
         for (int logon : new int[] {1, 3, 4}) {
             try (RawVenue venue = new RawVenue(cluster, session("HUGE"), logon, "")) {
-                // The engine answers the Logon before the node has taken the connection up, and probes it after.
-                venue.await("1");
                 var _ = catchIOException(() -> venue.write(huge));
                 cluster.awaitState("HUGE", State.DROPPED);
             }
