@@ -189,7 +189,7 @@ class ConsoleMarksTest {
     void sixWindowsAtOneNodeCanRead() {
         try (Browser own = new Browser()) {
             for (int window = 1; window <= 6; window++) {
-                own.driver.manage().timeouts().pageLoadTimeout(Duration.ofSeconds(60));
+                own.driver.manage().timeouts().pageLoadTimeout(Duration.ofSeconds(window < 6 ? 60 : 5));
                 own.driver.switchTo().newWindow(WindowType.WINDOW);
                 own.open(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/#token=read");
                 own.seesPart("#shortfalls-title", "in shortfall");

@@ -155,6 +155,16 @@ class UnclearTermsTest {
     }
 
     @Test
+    void oneOnAFeedIsStaleUntilItsFirstTick() {
+        desk.send(terms("XC kind=call price=2 underlying=X strike=50"));
+        desk.send(new OpeningPosition("A", "", "XC", 10));
+
+        assertThat(desk.rig.read("A").staleReasons())
+                .anyMatch(reason -> reason.cause() == Reason.Cause.NEVER_PRICED
+                        && reason.instrument().equals("XC"));
+    }
+
+    @Test
     @ExpectedToFail(value = "a misprint of less than max_move is trusted", withExceptions = AssertionError.class)
     void aSmallMisprintIsDoubted() {
         desk.tick("X", "69", 1);
