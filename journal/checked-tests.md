@@ -25,8 +25,7 @@ How often an option had a supplied vector that stood, after each body of 60 jour
 
 **`LongCallTest` fails on a starved machine.** It failed in its first run here, at a load average near 60 on 32 cores: the long call got 503 after 4 s.
 To look for a regression, it was then timed 15 times in each release, and passed each time. The call took 0.6 to 1.7 s against 0.4.0's 0.5 to 2.1 s, and on two cores
-2.1 to 3.6 s against 1.9 to 3.1 s. The fault is the product's, and old: a call has 4 s however long it is and however well it advances, so on a slow node a large one may never succeed.
-It is not marked as expected to fail, as it usually passes.
+2.1 to 3.6 s against 1.9 to 3.1 s. The fault was the product's, and old: a call had 4 s however well it advanced. It has [since been fixed](bugs/long-call-on-slow-nodes.md).
 
 ## As strict, or rightly changed for a new rule
 
@@ -80,7 +79,7 @@ It read each changed or deleted line. Unless a row says so, it ran nothing.
 | `ActionOrderTest`, `MayBeStatedTest` | Three cases that asserted silence now assert a flag. Each keeps a neighbour that must stay quiet, but for the merger at equal marks |
 | `MayBeStatedTest`'s case of a bust's charges | Replaced by the stricter `BustedChargesTest`, which asserts the equity, the flag and the breaks of four statements |
 | `BookerTest` | Stricter: three restarts must end with no flag. Each case has its own source |
-| `AnyVenueTest`, `VenueRun` | The two old kinds of venue are as they were. **A third was narrowed after seeds 6788 and 7831 failed**: it no longer loses its store before a new numbering's first reports have come. That case is still open, as [its page](any-venue.md) says |
+| `AnyVenueTest`, `VenueRun` | The two old kinds of venue are as they were. **A third was narrowed after seeds 6788 and 7831 failed**: it no longer loses its store before a new numbering's first reports have come. That [bug](bugs/store-lost-as-new-numbering-is-resent.md) has since been fixed, and the narrowing undone |
 | `ForkFilesIT` | It now requires a wait and an attestation where old copies used to serve unasked. Every old assertion stands |
 | `ScopeTest` | A token with no source can no longer be issued. That refusal is asserted, and so is that of closing another's source |
 | `SteppedClocksTest` | Only additions. It was changed for a fix that was undone |
@@ -89,42 +88,81 @@ It read each changed or deleted line. Unless a row says so, it ran nothing.
 | The script of two reshards | Rightly changed: the manual requires the attestation that it left out |
 | The script of busts across splits | After the fix it could not run, as it knew no 422. With that allowed, no read of 81 failed, and the busts were refused by name |
 
-### Bugs that were judged to be none
+## The fixes after those, by a third checker
 
-All three stand.
+One more model that wrote none of the code read each changed or deleted line of the tests, their rigs and the build from 48adecb2 on. It put four changes back, to see what they hid.
 
-| Case | The promise |
+| Test | Verdict |
 |---|---|
-| [A node that is catching up refuses a scraper](bugs/catching-up-refuses-a-scraper.md) | "A node that is catching up refuses issued tokens with 503" |
-| [A fill between two exports](bugs/no-sign-in-the-back-office.md) | Each answer is right for its own tag, and nothing is promised of two. Over HTTP there is no way to give both one cut-off |
-| [A firm-wide input that is not acknowledged](bugs/what-a-site-has-not-heard.md) | Only a saved input must show, and each answer equals its own journal's prefix |
+| `GapTest.aMessageThatIsTooLongAtEachResendIsGivenUpAndTold` | **Looser, and it hid a bug.** It had been made to wait for the node's probe. Without the wait it failed 2 runs of 6: a message that is too long was not counted if it came just behind the node's Logon. With a trial fix it passed 6 of 6. [It is fixed](bugs/too-long-message-behind-a-logon.md), and the wait is gone |
+| `ConsoleMarksTest.sixWindowsAtOneNodeCanRead` | **Looser, and restored.** The sixth window's 5 s had become 60. It passes with 5, also at a load average of 170 |
+| `UnclearTermsTest.anOptionNeedsAnExpiry` | **Narrowed, and made whole.** Its option was moved off its feed as its mark was taken off. The old case fails, but was wrong: it looked only for `incomplete`, and the answer is `stale`. `oneOnAFeedIsStaleUntilItsFirstTick` now asserts that |
+| `Run`, in the week's model | As strict. Its new excuse, that no statement has what was lost, was used in none of the build's plain or wide weeks |
+| The rest of the week's model | Stricter. Plain seeds keep their weeks. Wide ones are new, and were [narrowed three times](a-week-in-any-order.md#wide-weeks) after failures. One of those steps round a bug with a fix left to try |
+| `AnyVenueTest`, `VenueRun`, `AnySpreadTest` | Stricter. Seeds 6788 and 7831 are back. Only the new venue of spreads may excuse a flag |
+| `RollingRestartIT` | Its code and limits are unchanged, and the build still runs it, alone and last: it passed so at a load average of 20. It no longer meets the load of other tests. Beside them, at a load over 100, it had failed with marked answers of up to 835 ms |
+| `OldTermsTest`, from `UnclearTermsTest` | **It asserts less, as the product does less.** An old file was refused, and is now applied and flagged. Each old case has a twin. Release 0.4.0 applied it with no flag |
+| `AuditTest` | A time that is passed twice was answered, and is now refused, as promised. Both positions are asserted |
+| `RestartedNumbersTest`, `ResentAfterUpgradeTest` | A `conflict` is now a `duplicate` with a reason, as promised. Its flag is asserted each time |
+| `QuietPricesTest`, `CorrectionsTest` | A quiet price is `incomplete` and not `stale`. A correction that only an image brings is stale until the next tick. Both ends are asserted |
+| `OldCopyTest` | A moved folder must now bring its note. The case that was expected to fail passes unchanged |
+| `BookerTest`, `GapTest`'s case of a leg | Flags that were false must now be absent, with the same figures. Two sources' trades of near times are now flagged, so the quiet case has another price |
+| `RecoveryTest`, `RepeatedOpeningTest`, `MayBeStatedTest` | Stricter |
+| `AcrossTheUpgradeTest`, `MarginTermsTest`, `FuturesScanTest`, `OptionCeilingsTest`, the benchmark's loader | Their inputs would now be refused or flagged, so they state a term or confirm a future. The same figures are asserted |
+| `ConsoleMarksTest.aPageWhoseReadsGetNoConnectionSaysSo` | It takes six streams for five, as the page's own no longer counts |
+| `ArchiveIT`, `NumberingTest`, `ReportReaderTest`, `EveryKindJournal`, `SimulatedNode`, `ModelTrades`, `TwoShards` | New arguments, or more cases |
+| Marks of expected failures | Ten are gone, and each case is now an ordinary test. Those that were reworded or moved still name a fault that is open |
+| `ConsoleTest`'s `finally`, from before | As strict. It only puts the window's size back after a failure. The widths and the assertion are the same |
+| `StagedDoubt`, from before | Stricter: it stages two more doubts, and the old ones are as they were. An undated opening's reason is known by its cause and account alone |
 
-### Bugs that were judged to have no fix
+Fourteen scripts were deleted from faults/, and each has an ordinary test that its bug's page names. They were run again on 33506287, without their controls. Twelve passed.
+
+- `stream_gives_older_tag` can't run, as it knows no `gap` event. `StreamTest` asserts the gap, and a list that is no older than the token.
+- `long_call_on_slow_nodes` **failed** at a load average of 170, and passed at 17, there with its second call. Its nodes run for a tenth of the time, and a call still fails after 4 s with no progress.
+
+## Bugs that were judged to be none
+
+| Case | The promise | Verdict |
+|---|---|---|
+| [A node that is catching up refuses a scraper](bugs/catching-up-refuses-a-scraper.md) | "A node that is catching up refuses issued tokens with 503" | Stands |
+| [A fill between two exports](bugs/no-sign-in-the-back-office.md) | Each answer is right for its own tag, and nothing is promised of two. Over HTTP there is no way to give both one cut-off | Stands |
+| [A firm-wide input that is not acknowledged](bugs/what-a-site-has-not-heard.md) | Only a saved input must show, and each answer equals its own journal's prefix | Stands |
+| [An action in a file that `load` refuses](bugs/action-before-its-name.md) | "A file with any bad row loads nothing", and "the cluster can't doubt what it has no sign of" | Stands |
+| [A second upgrade waits](bugs/second-upgrade-waits.md) | An upgrade has "no way back". Two disks that are put back are outside "at most one of a shard's three disks" | Stands, if the upgrade's steps name the notes |
+
+## Bugs that were judged to have no fix
 
 The argument holds where one of its two worlds is an ordinary day, and no default can tell them apart:
 
-- [The back office's six](bugs/no-sign-in-the-back-office.md), [a load in several calls, and a delayed request](bugs/what-the-edge-cannot-know.md), and [an old row that only changes terms](bugs/old-terms-come-back.md).
-- [The drop copy's five](bugs/what-a-drop-copy-cannot-show.md). A session's hours, or its list of accounts, would narrow two, but those are new settings. "Only the accounts concerned are flagged" is not kept for a gap.
+- [The back office's six, a lost trade that is just like a busted one, and a deposit of a dividend's amount](bugs/no-sign-in-the-back-office.md), [a load in several calls](bugs/what-the-edge-cannot-know.md), and [old rows with no sign of age](old-terms.md).
+- [A request that is held up on a used connection](bugs/held-request-undoes-a-change.md), [a number's comma in a row of the right width](bugs/unquoted-separator-shifts-cells.md), and [numbers that start again within five minutes](bugs/numbers-restart-within-an-hour.md).
+- [The drop copy's](bugs/what-a-drop-copy-cannot-show.md), but for the one below. A session's hours, or its list of accounts, would narrow two, but those are new settings.
 - [A small misprint](bugs/small-misprint-trusted.md), [a quiet bond](bugs/dropped-symbol-stays-fresh.md), [a skipped tick](bugs/what-a-site-has-not-heard.md), and [what version 4 did not keep](bugs/what-version-4-did-not-keep.md).
-- [An old copy on a new machine](bugs/unmarked-copies-lose-fills.md) and [the waits with two sites](bugs/waits-with-two-sites-running.md). The wait after both restart is shown only by argument, and only with an attestation.
-- [A revoked `admin.token` at a lone node, a token in a link, and a spent reserve](bugs/open-faults-of-credentials-and-room.md). The link has no test.
+- [Two images of whole machines](bugs/old-copy-on-a-new-machine.md), [a late child whose peers are down](bugs/late-child-takes-second-fork.md) and [the waits with two sites](bugs/waits-with-two-sites-running.md). The wait after both restart is shown only by argument, and only with an attestation.
+- [An answer's way back, a stale-ok read with no token, and a read that overtakes an event](bugs/what-a-node-cannot-know-of-its-caller.md).
+- [A revoked `admin.token` at a lone node, a token in a link, and a spent reserve](bugs/open-faults-of-credentials-and-room.md).
 - [Three clocks that go back](bugs/three-clocks-stepped-back.md), where a real attempt failed.
 
-These have **a fix left to try**:
+These have **a fix left to try**. The first nine can lose an input or give a wrong answer with no flag.
 
 | Bug | The fix | Why the argument falls short |
 |---|---|---|
-| [A time that wrong clocks skipped](bugs/time-skipped-by-wrong-clocks.md) | Refuse a time that the journal passes twice, and count steps back in snapshots | Two wrong clocks are no ordinary day, so a refusal costs none |
-| [A copy undoes a correction](bugs/second-feed-undoes-correction.md) | Flag until the next tick, if an image after a restart changes a price of equal time | Neither world is an ordinary day |
+| [A node dies as its call is answered](bugs/what-a-drop-copy-cannot-show.md) | Judge the other node's call again when its lease ends, and flag then | The two worlds differ after 4 s, as a standby goes on renewing |
+| [A recovery from before one on a fast clock](bugs/recovery-after-fast-clocks-drops-firm-inputs.md) | Name each batch's recovery, and flag or refuse when a shard has heard of one that the sender has not | It is no ordinary day, and two fixes were only weighed |
+| [Two recoveries in one second](bugs/two-recoveries-in-one-second.md), once in 2,048 | A long random id for each recovery, kept beside the term | Only the term is short of bits, and a fix may change a format |
+| [A late dividend and cash of its amount, or a future that gains just a dividend](bugs/no-sign-in-the-back-office.md) | Keep the dividend that a break was taken for; check a dismissed trade as dismissed cash is | Its page says so |
+| [Lone busts in two equal fills](bugs/wrong-legs-taken-for-one-fill.md) | Name each leg's summary to the shard | Its page says that it was not tried |
 | [A number that is used again just after an upgrade](bugs/shard-lacks-others-numbers.md) | Flag answers until the other shards' numbers have been copied | The flag would end by itself, once for each upgrade |
-| [An option with no expiry](bugs/option-without-expiry.md), [index options with no roots](bugs/two-roots-settle-alike.md), [a premium that counts twice](bugs/premium-counted-twice.md) | Require the term that is missing, with a step for upgrading | They show what it would break, and not that it can't be done |
+| [Index options whose names begin alike](bugs/two-roots-settle-alike.md) | Require `settles`, or a confirmation for each index | It shows what that would break, and not that it can't be done |
 | [A price by hand](hand-prices.md) | Mark it stale | The promise is "at most 250 ms old, or is refused, or is marked stale". A note is none of those. The cost is a flag all day |
-| [Unmarked legs after a failover](bugs/failover-inside-spread.md), [part of an opening sent again](bugs/duplicate-positions-raise-false-flag.md) | Keep what each page names | Their reason is room, and a fix may cost that |
+| [A doubted correction, after a second restart](bugs/second-feed-undoes-correction.md) | Journal the doubt | Its page gives no argument |
+| [A site that has just been cut off](bugs/what-a-node-cannot-know-of-its-caller.md) | Check each read with the leader | Its reason is speed, and a fix may cost that. The answer's prices are as fresh as it says |
+| [An open session at a node that reaches no shard](bugs/revoked-password-books-fills.md) | Ask about its token before booking what it held | The node can learn of the revocation when it is back |
+| [Ten reasons](bugs/ten-reasons-leave-out-the-largest.md), [a second copy's new numbering](bugs/second-copy-told-as-loss.md) | Rank by size; hold the judgement for some seconds | Both pages name the fix |
+| [A file of reports that is beyond all history](bugs/all-lack-a-file-of-reports.md) | Let an operator give it up, and refuse that date's executions | Its page names refusing them, and an old date is refused already |
 | [Crafted identities](bugs/open-faults-of-credentials-and-room.md), and [one sender's books](bugs/one-sender-fills-names-or-suspense.md) | A replicated secret for the hash, and a quota | Both pages name the fix, and give its cost |
-| A long HTTP call on slow nodes | Count its 4 s from the last progress | It has no argument |
-
-One fix is **weaker than a promise**. Release 0.4.0 said that a fill's time is no part of its content, and that a copy "at any later time" is a `duplicate`. One that is dated anew,
-[over five minutes later](bugs/numbers-restart-within-an-hour.md), is now a `conflict` and flags its account. It still counts once.
+| [Two Logons that know nothing of each other](bugs/two-logons-unknown-to-each-other.md) | Ask the shards again after catching up | Its page names the fix |
+| The false flags of `SoundAccountsTest`, and [a connection that one shard missed](bugs/reconnection-forgets-lost-store.md) | None has been worked out | They have no argument. The last has no test, as its seed now passes |
 
 ## Tests that were written after their fix
 
@@ -179,6 +217,15 @@ The verdict on [groups and stated rates](bugs/class-in-two-groups.md) stands: th
 | A cut-off node's tokens | It "allows them only to read" | "After 20 s it shows them only `/metrics`". Safer, but its stale reads end |
 | A stale-ok read | "Answered anyway" | The same, but with a token that marks that shard it "fails with 503" if the leader is out of reach |
 | Old certificates | "Renewal does not revoke an old certificate" | A peer's is taken "only until that peer has shown its new one". Safer |
+| A copy that is dated anew | A `duplicate` "at any later time" | A `duplicate` again. But over five minutes later it flags its account, and `load` exits with 1 |
+| A resumed stream | It "misses and repeats nothing", unless the site no longer knows the changes | With a later `after` token it may send `gap` and a new list |
+| Updates | "A node looks ten times a second" | "Or less often", down to once in 5 s |
+| A call's time | Inputs are given up "after 4 s", and a Java call is tried for its timeout | Both count from the last progress, so a long call has no bound |
+| A node's own folder | After a power cut it serves "once all three nodes can talk" | Only if it still has its `high-water` file. Two that lack theirs need a recovery |
+| A child's past | It answers questions about the time before its fork | Not where a recovery of the parent has lost that time. Safer |
+| A late child | A node that returns with an empty disk "catches up by itself" | After a recovery of the parent, "start such a node only while a peer serves" |
+| A corrected price | One good copy of a feed keeps all three sites fresh | Not after a correction that only an image brings, until the next tick. Safer |
+| Sound accounts | "Only the accounts concerned are flagged" | The same words. But `quiet_price`, `no_expiry`, `opened_premium`, `old_terms` and a wider `booked_twice` also fall on accounts that are right |
 
 Two more were suspected. Ticks of equal time have another rule, and no weaker: it was "the higher price", and is now the last of one feed's, or the higher between feeds.
 The order of one thread's inputs has the same words as before.
