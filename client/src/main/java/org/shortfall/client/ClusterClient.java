@@ -39,9 +39,13 @@ final class ClusterClient implements ShortfallClient {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     ClusterClient(ClientOptions options) {
+        this(options, new SettledRanges(options.folder().config().shardCount()));
+    }
+
+    ClusterClient(ClientOptions options, SettledRanges settled) {
         Thread.startVirtualThread(Smile::warmUp);
         context = new Context(options);
-        dispatcher = new Dispatcher(context);
+        dispatcher = new Dispatcher(context, settled);
         inbox = new Inbox(context.loop(), dispatcher::flush);
         inputs = new Window(context, inbox, "inputs");
         reads = new Window(context, inbox, "reads");

@@ -72,10 +72,9 @@ final class Dispatcher {
     private long busyNs = tickedNs;
     private long settledNs = tickedNs;
 
-    Dispatcher(Context context) {
+    Dispatcher(Context context, SettledRanges settled) {
         this.context = context;
-
-        settled = new SettledRanges(context.cluster().shardCount());
+        this.settled = settled;
         for (int shard = 1; shard <= context.cluster().shardCount(); shard++) {
             routers.add(new ShardRouter(context, shard));
         }

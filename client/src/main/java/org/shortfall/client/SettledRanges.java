@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
@@ -25,7 +26,7 @@ import org.shortfall.protocol.Records;
 /**
  * Finds the runs of a source's numbers that have been acknowledged. A shard sees only a scattering of them, and can
  * store a run in their place. That saves the shards memory, and shows them a number that is used again for an account in
- * another shard. Nothing depends on it, so a number that does not fit is left out.
+ * another shard. Nothing depends on it, so a number that does not fit is left out. Any thread may call it.
  */
 final class SettledRanges {
     static final int PAGE_NUMBERS = 1024;
@@ -53,6 +54,10 @@ final class SettledRanges {
     }
 
     private final boolean useful;
+
+    /** This and the others that are told of its acknowledgements. */
+    private final List<SettledRanges> group;
+
     private final Map<Key, Page> pages = new HashMap<>();
 
     /** The page last used for a source, by its hash. A source's numbers mostly come in order. */
@@ -63,14 +68,37 @@ final class SettledRanges {
 
     private long round;
 
-    /** A lone shard sees every number itself. */
     SettledRanges(int shardCount) {
+        this(shardCount, new ArrayList<>());
+    }
+
+    private SettledRanges(int shardCount, List<SettledRanges> group) {
+        // A lone shard sees every number itself.
         useful = shardCount > 1;
+        this.group = group;
+        group.add(this);
+    }
+
+    /**
+     * One for each of several clients. They can't share one, since a run that one client has taken is not ahead of
+     * another's inputs on its way to the shards.
+     */
+    static List<SettledRanges> group(int shardCount, int size) {
+        List<SettledRanges> group = new ArrayList<>();
+        return Stream.generate(() -> new SettledRanges(shardCount, group))
+                .limit(size)
+                .toList();
     }
 
     /** A refused input leaves its number free. */
     void add(int shard, Body body, Outcome[] outcomes, Dictionary dictionary) {
-        for (int row = 0; useful && row < outcomes.length; row++) {
+        if (useful) {
+            group.forEach(each -> each.addRows(shard, body, outcomes, dictionary));
+        }
+    }
+
+    private synchronized void addRows(int shard, Body body, Outcome[] outcomes, Dictionary dictionary) {
+        for (int row = 0; row < outcomes.length; row++) {
             if (outcomes[row] == Outcome.REFUSED) {
                 continue;
             }
@@ -101,9 +129,12 @@ final class SettledRanges {
     }
 
     List<SettledRange> takeBefore(String source, long sequence, String account, ToIntFunction<String> shardOf) {
-        Page page = !useful || sequence > highest[slot(source)]
-                ? null
-                : pages.get(new Key(source, sequence / PAGE_NUMBERS));
+        return useful ? takePageOf(source, sequence, account, shardOf) : List.of();
+    }
+
+    private synchronized List<SettledRange> takePageOf(
+            String source, long sequence, String account, ToIntFunction<String> shardOf) {
+        Page page = sequence > highest[slot(source)] ? null : pages.get(new Key(source, sequence / PAGE_NUMBERS));
         int at = (int) (sequence % PAGE_NUMBERS);
         if (page == null || !page.numbers.get(at) || page.shards[at] == shardOf.applyAsInt(account)) {
             return List.of();
@@ -115,7 +146,7 @@ final class SettledRanges {
         return runs;
     }
 
-    void add(int shard, String source, long sequence) {
+    synchronized void add(int shard, String source, long sequence) {
         int slot = slot(source);
         highest[slot] = Math.max(highest[slot], sequence);
         Page page = recent[slot];
@@ -137,7 +168,7 @@ final class SettledRanges {
     }
 
     /** Ends a round, and gives up the runs in the pages that are full or idle. */
-    List<SettledRange> take() {
+    synchronized List<SettledRange> take() {
         round++;
         Arrays.fill(recent, null);
         List<SettledRange> runs = new ArrayList<>();

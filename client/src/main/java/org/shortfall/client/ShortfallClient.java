@@ -38,6 +38,16 @@ public interface ShortfallClient extends AutoCloseable {
         return new ClusterClient(options);
     }
 
+    /**
+     * For a server whose callers must not wait for one another. Each client keeps its own order and token, but knows the
+     * numbers that were acknowledged to the others.
+     */
+    static List<ShortfallClient> openGroup(ClientOptions options, int size) {
+        return SettledRanges.group(options.folder().config().shardCount(), size).stream()
+                .<ShortfallClient>map(settled -> new ClusterClient(options, settled))
+                .toList();
+    }
+
     ClusterConfig cluster();
 
     /** Covers all that this client has seen or saved. */

@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,11 +10,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.SettledRange;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
 
 class SettledRangesTest {
     private final SettledRanges settled = new SettledRanges(2);
@@ -27,6 +30,18 @@ class SettledRangesTest {
                 .isEmpty();
         assertThat(settled.takeBefore(again, _ -> 2)).containsExactly(new SettledRange("venue", 5, 7));
         assertThat(settled.takeBefore(again, _ -> 2)).isEmpty();
+    }
+
+    @Test
+    void aRunThatOneOfAGroupHasTakenIsStillSettledFirstByAnother() {
+        List<SettledRanges> group = SettledRanges.group(2, 2);
+        Records cash = new Records(
+                1, Records.UNSTAMPED, false, List.of(new CashMovement("venue", 6, "A", BigDecimal.TEN, "USD")));
+        group.getFirst().add(1, cash, new Outcome[] {Outcome.SAVED}, new Dictionary(1));
+
+        assertThat(group)
+                .allSatisfy(each -> assertThat(each.takeBefore("venue", 6, "B", _ -> 2))
+                        .containsExactly(new SettledRange("venue", 6, 6)));
     }
 
     @Test

@@ -57,12 +57,10 @@ public final class Gateway implements AutoCloseable {
     /** A node speaks for its own shard itself. For another it asks its site's node, or another site's if that can't serve. */
     private final ShortfallClient ownSite;
 
-    private final ShortfallClient anySite;
+    private final InputClients trades;
 
-    /** A client's inputs keep their order, so fills would wait for the whole of a long call that shared theirs. */
-    private final ShortfallClient admin;
-
-    private final ShortfallClient bulk;
+    /** Apart from the others, so that fills never wait for a load. */
+    private final InputClients admin;
 
     /** Decoding a long event for every subscriber takes its client seconds, so reads have another. */
     private final ShortfallClient streams;
@@ -82,13 +80,12 @@ public final class Gateway implements AutoCloseable {
         ClientOptions options = ClientOptions.ofNode(folder, node).failingWhenFull();
         ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
-        anySite = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
-        admin = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
-        bulk = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
+        trades = InputClients.open(options.withTimeout(WRITE_TIMEOUT));
+        admin = InputClients.open(options.withTimeout(WRITE_TIMEOUT));
         router = new Router(
                 routes(node, folder.adminToken()),
                 access,
-                new Revocations(anySite),
+                new Revocations(trades.forShortCalls()),
                 agreedNs,
                 Token.empty(cluster.id().toString(), cluster.shardCount()));
         loops = IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 8, 1, MOST_LOOPS))
@@ -119,9 +116,8 @@ public final class Gateway implements AutoCloseable {
     /** Calls in progress are answered 503 if there is time, and then every connection is closed. */
     @Override
     public void close() {
-        anySite.close();
+        trades.close();
         admin.close();
-        bulk.close();
         ownSite.close();
         streams.close();
         loops.forEach(NetworkLoop::close);
@@ -155,12 +151,13 @@ public final class Gateway implements AutoCloseable {
     }
 
     private List<HttpRoute> routes(NodeConfig node, String adminToken) {
+        ShortfallClient anySite = trades.forShortCalls();
         ReadEndpoints reads = new ReadEndpoints(ownSite, node.shard());
         List<HttpRoute> routes = new ArrayList<>(reads.routes());
         routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies()).routes());
-        routes.addAll(new InputEndpoints(
-                        anySite, admin, bulk, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
-                .routes());
+        routes.addAll(
+                new InputEndpoints(trades, admin, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
+                        .routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), adminToken).routes());
         routes.add(new StreamEndpoint(streams, budget, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());

@@ -39,23 +39,18 @@ import org.shortfall.protocol.FeedOutcome;
 /**
  * The calls that change something. Each reads its whole body before it sends any of it.
  *
- * @param anySite for inputs, which any site can save
+ * @param trades for inputs, which any site can save
  * @param admin the same, for those that need {@link Role#ADMIN}
- * @param bulk the same, for long calls, which would hold up the short ones that shared their client
  * @param ownSite for feeds, whose messages are about one site
  * @param lackOfRoom says why this node has no room for some inputs
  */
 record InputEndpoints(
-        ShortfallClient anySite,
-        ShortfallClient admin,
-        ShortfallClient bulk,
+        InputClients trades,
+        InputClients admin,
         ShortfallClient ownSite,
         AckTokens tokens,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
-
-    /** A client has at least this many on their way at once. */
-    private static final int MOST_ROWS_IN_SHORT_CALL = 8192;
 
     List<HttpRoute> routes() {
         return List.of(
@@ -89,12 +84,12 @@ record InputEndpoints(
                 HttpRoute.post(
                         "/v1/sources/{source}/close",
                         Role.FILLS,
-                        call -> submit(anySite, call, List.of(new CloseSource(call.named("source"))))));
+                        call -> submit(trades, call, List.of(new CloseSource(call.named("source"))))));
     }
 
     private HttpRoute rows(String path, Role role, RowKind kind) {
         List<String> fields = kind.columns();
-        ShortfallClient client = role == Role.ADMIN ? admin : anySite;
+        InputClients clients = role == Role.ADMIN ? admin : trades;
         return HttpRoute.post(path, role, call -> {
             byte[] bytes = call.takeBody();
             TradeColumns plain = switch (kind) {
@@ -103,7 +98,7 @@ record InputEndpoints(
                 default -> null;
             };
             if (plain != null) {
-                return submit(client, call, plain);
+                return submit(clients, call, plain);
             }
             Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
             List<Input> inputs = JsonBody.read(
@@ -116,7 +111,7 @@ record InputEndpoints(
                         return input;
                     }));
             if (unknownTimes.isEmpty()) {
-                return submit(client, call, inputs);
+                return submit(clients, call, inputs);
             }
             require(call.holder().refusalOf(inputs));
             // A row must never be booked without its flag, so the flags are saved first.
@@ -124,8 +119,8 @@ record InputEndpoints(
             requireRoom(inputs);
             return reply(
                     call,
-                    send(client, call, List.copyOf(unknownTimes))
-                            .thenComposeAsync(_ -> sendRest(client, call, inputs), Gateway.WORKERS));
+                    send(clients, call, List.copyOf(unknownTimes))
+                            .thenComposeAsync(_ -> sendRest(clients, call, inputs), Gateway.WORKERS));
         });
     }
 
@@ -194,8 +189,8 @@ record InputEndpoints(
     }
 
     /** For the rows of a call that has already saved something, and so can no longer be answered 400. */
-    private CompletableFuture<List<Ack>> sendRest(ShortfallClient client, HttpCall call, List<Input> inputs) {
-        return send(client, call, inputs)
+    private static CompletableFuture<List<Ack>> sendRest(InputClients clients, HttpCall call, List<Input> inputs) {
+        return send(clients, call, inputs)
                 .exceptionallyCompose(failure -> ShortfallException.is(ShortfallException.Reason.INVALID, failure)
                         ? CompletableFuture.completedFuture(Collections.nCopies(
                                 inputs.size(),
@@ -210,7 +205,7 @@ record InputEndpoints(
         });
     }
 
-    private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
+    private CompletableFuture<HttpReply> submit(InputClients clients, HttpCall call, List<Input> inputs) {
         Holder holder = call.holder();
         boolean arePlain = inputs instanceof TradeColumns;
         if (!arePlain || holder.isBoundToSources()) {
@@ -220,7 +215,7 @@ record InputEndpoints(
         return reply(
                 call,
                 send(
-                        client,
+                        clients,
                         call,
                         arePlain ? inputs : inputs.stream().map(holder::signed).toList()));
     }
@@ -237,8 +232,8 @@ record InputEndpoints(
                 .thenApply(token -> AckReplies.of(acks, token)));
     }
 
-    private CompletableFuture<List<Ack>> send(ShortfallClient usual, HttpCall call, List<Input> inputs) {
-        ShortfallClient client = inputs.size() > MOST_ROWS_IN_SHORT_CALL ? bulk : usual;
+    private static CompletableFuture<List<Ack>> send(InputClients clients, HttpCall call, List<Input> inputs) {
+        ShortfallClient client = clients.forCall(inputs);
         // Of two such inputs the later time wins, so one that waited would undo a later call.
         return !(inputs instanceof TradeColumns)
                         && inputs.stream()

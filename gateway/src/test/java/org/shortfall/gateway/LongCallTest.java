@@ -12,6 +12,7 @@ import org.shortfall.model.Token;
 
 class LongCallTest {
     private static final int ROWS = 60_000;
+    private static final int LONG_CALL = 8193;
 
     @Test
     void aFillPassesTheRestOfALongCallThatChangesTerms(@TempDir Path path) throws Exception {
@@ -51,6 +52,56 @@ class LongCallTest {
 
             assertThat(ofFill).isLessThan(position(longCall.get()));
         }
+    }
+
+    @Test
+    void aLongCallOfFillsPassesTheRestOfALongCallThatChangesTerms(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
+            cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
+            cluster.save("/v1/accounts", "[{'account':'W'}]");
+            cluster.save("/v1/fills", longCallOfFills(0, "W"));
+            String fills = longCallOfFills(LONG_CALL, "W");
+            String rows = IntStream.rangeClosed(1, 200_000)
+                    .mapToObj(row -> "{'account':'A" + row + "','house_multiplier':'1.5'}")
+                    .collect(Collectors.joining(",", "[", "]"));
+            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
+            Thread.startVirtualThread(longCall);
+            HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/A1").status() == 200);
+
+            long ofFills = position(cluster.post("a1", "/v1/fills", fills));
+
+            assertThat(ofFills).isLessThan(position(longCall.get()));
+        }
+    }
+
+    /** The shards tell each other their numbers too, but not as soon as the second call comes. */
+    @Test
+    void longAndShortCallsKnowEachOthersNumbers(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 2, false)) {
+            String one = cluster.nameIn(1, "A");
+            String two = cluster.nameIn(2, "A");
+            cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
+            cluster.save("/v1/accounts", "[{'account':'%s'},{'account':'%s'}]".formatted(one, two));
+            for (int first = 0; first < 2_000_000; first += 100_000) {
+                cluster.save("/v1/fills", longCallOfFills(first, one));
+                assertThat(firstStatus(cluster, "[" + fill(first + LONG_CALL - 1, two) + "]"))
+                        .isEqualTo("conflict");
+
+                String repeat = longCallOfFills(first + 50_000, two);
+                cluster.save("/v1/fills", "[" + fill(first + 50_000, one) + "]");
+                assertThat(firstStatus(cluster, repeat)).isEqualTo("conflict");
+            }
+        }
+    }
+
+    private static String firstStatus(HttpCluster cluster, String fills) throws Exception {
+        return cluster.save("/v1/fills", fills).at("/results/0/status").asText();
+    }
+
+    private static String longCallOfFills(int first, String account) {
+        return IntStream.range(first, first + LONG_CALL)
+                .mapToObj(row -> fill(row, account))
+                .collect(Collectors.joining(",", "[", "]"));
     }
 
     private static String fill(int sequence, String account) {
