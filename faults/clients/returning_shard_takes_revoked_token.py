@@ -1,5 +1,5 @@
-"""A token is revoked while shard 1 is away, so only shard 2 has that. The command says that shard 1's nodes "get it as they
-rejoin, and until then can show the token only stale answers". But shard 1 takes the token's fills as soon as it has a leader.
+"""A token is revoked while shard 1 is away, so only shard 2 has that.
+But shard 1 takes the token's fills as soon as it has a leader.
 A (a race, one fault): shard 1 was paused, and shard 2 is up throughout. It takes them until the revocation is carried over.
 B: shard 1 is restarted while shard 2 is down. It takes them for as long as that lasts. Shard 2 in the same place answers 503.
 Promise: K6, K7; operations.md, "From then on the token's calls fail". In the control shard 1 is up for each revocation."""

@@ -122,7 +122,8 @@ final class TokenCommand {
             out().println("Revoked " + TextTable.printable(name) + ".");
             if (!silent.isEmpty()) {
                 out().println("Not confirmed by " + String.join(", ", silent)
-                        + ". They get it as they rejoin, and until then can show the token only stale answers.");
+                        + ". They get it as they rejoin. A shard that comes back without it, while all that have it are"
+                        + " down, may take the token's calls until one of those is back.");
             }
         }
     }
