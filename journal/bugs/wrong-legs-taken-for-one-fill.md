@@ -5,4 +5,4 @@
 - **Cause:** The shard's traces began at a second leg, which then passed for the first. And lone busts in two equal fills passed for one whole fill.
 - **Fix:** A trace says whether it is a later leg. If an order's first legs share their time exactly, so must a whole fill's.
 - **Test:** `BookerTest.tracesThatBeginInTheMiddleOfAFillLeaveTheFirstLegTheSame` and `loneBustsInTwoFillsOfOneSecondAreNoWholeFill`.
-- **Cost:** If the two fills have the very same time and size, or the venue stamps each leg apart, such lone busts still pass for a whole fill. Only the refund of a commission is then in question. An expected failure shows it. The node could name each leg's summary to the shard, which was not tried.
+- **Cost:** Nothing. Fills of the very same time and size were [mended later](equal-fills-pass-for-one.md).

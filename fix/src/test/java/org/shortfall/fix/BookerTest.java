@@ -1280,14 +1280,29 @@ class BookerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With no leg prices, one leg each of two fills of the same time and size pass for a whole fill",
-            withExceptions = AssertionError.class)
     void loneBustsInTwoFillsOfOneInstantAreNoWholeFill() {
         book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
         book(unpriced("17=T|12=20"), report("17=3|442=2"), sale("17=4|442=2"));
         book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=4"));
         assertFlagged("ACME 10", "BETA -10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void legsThatAreStampedApartAreToldByTheirPlace(boolean isOneFill) {
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2|" + at(0, "12:00:00.001")));
+        book(unpriced("17=T|12=20"), report("17=3|442=2|" + at(0, "12:00:00.002")));
+        book(sale("17=4|442=2|" + at(0, "12:00:00.003")));
+        book(report("17=A|150=H|19=" + (isOneFill ? 3 : 1)), sale("17=B|150=H|19=4"));
+        if (isOneFill) {
+            assertHolds("ACME 10", "BETA -10");
+            assertEquity("-10");
+        } else {
+            assertFlagged("ACME 10", "BETA -10");
+            book(report("17=C|150=H|19=3"), sale("17=D|150=H|19=2"));
+            assertHolds();
+            assertEquity("0");
+        }
     }
 
     @Test

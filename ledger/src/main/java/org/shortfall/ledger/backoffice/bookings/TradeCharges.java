@@ -34,12 +34,14 @@ final class TradeCharges {
     /**
      * @param isFromSummaries by sort of charge
      * @param firsts by instrument
+     * @param lasts by instrument
      * @param busted the legs that are busted while others of their fill stand
      * @param seemWhole the latest of the other busted legs. One more leg of their fill may yet be reported
      */
     record Order(
             SortedMap<String, Boolean> isFromSummaries,
             SortedMap<String, WholeBusts.FirstFill> firsts,
+            SortedMap<String, WholeBusts.LastFill> lasts,
             List<ExecutionId> busted,
             List<ExecutionId> seemWhole) {
         /** No report says what one leg's share of a summary's charges was. */
@@ -56,6 +58,12 @@ final class TradeCharges {
                         fill.instrument(),
                         new WholeBusts.FirstFill(fill.exactQuantity().abs().millionths(), fill.timeNs()));
             }
+        }
+
+        /** An order of one instrument whose own reports are charged is spared the cost. */
+        boolean needsPlaceOf(Trade fill) {
+            return firsts.containsKey(fill.instrument())
+                    && (firsts.size() > 1 || !isFromSummaries.containsValue(false));
         }
 
         void bust(ExecutionId leg) {
@@ -199,6 +207,9 @@ final class TradeCharges {
         }
         Order order = order(trade, named);
         order.add(root.original());
+        if (order.needsPlaceOf(root.original())) {
+            wholeBusts.notePlace(root.original(), order.lasts);
+        }
         if (root.booked() == null) {
             order.bust(trade);
         }
@@ -224,7 +235,7 @@ final class TradeCharges {
     private Order order(ExecutionId trade, String name) {
         Order known = orders.of(OrderFill.fromReports(trade, name));
         return known == null
-                ? new Order(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>())
+                ? new Order(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>())
                 : known;
     }
 

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.bookings;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.shortfall.ledger.reports.Kept;
@@ -19,14 +20,35 @@ final class WholeBusts {
     /** An order's first in one instrument. */
     record FirstFill(long millionths, long timeNs) {}
 
+    /** An order's latest in one instrument. Its place counts those before it that each came within a second of the next. */
+    record LastFill(long timeNs, int place) {}
+
     private final KeptReports kept;
 
     /** By leg, the ExecID of the summary that gives its price. */
     private final Notes<String> summaries;
 
+    /** By leg, its place, unless that is zero. */
+    private final Notes<Integer> places;
+
     WholeBusts(KeptReports kept) {
         this.kept = kept;
         summaries = new Notes<>(kept, "summary of leg ", String.class);
+        places = new Notes<>(kept, "place of leg ", Integer.class);
+    }
+
+    /** Nothing but their order tells two equal fills of one time apart, and a node gives them their summaries by it too. */
+    void notePlace(Trade leg, Map<String, LastFill> lasts) {
+        LastFill last = lasts.get(leg.instrument());
+        int place = last != null && OtherNames.isSameTime(last.timeNs, leg.timeNs()) ? last.place + 1 : 0;
+        lasts.put(leg.instrument(), new LastFill(leg.timeNs(), place));
+        if (place > 0) {
+            places.put((ExecutionId) leg.id(), place);
+        }
+    }
+
+    private int placeOf(Trade leg) {
+        return Objects.requireNonNullElse(places.of((ExecutionId) leg.id()), 0);
     }
 
     void noteSummary(Kept.Root leg, ReportDetails details) {
@@ -66,7 +88,7 @@ final class WholeBusts {
                 .flatMap(List::stream);
     }
 
-    /** With no summary to name them, a fill's legs are those of one time whose sizes are in the order's ratio. The time is exact if the order's first legs share theirs. */
+    /** With no summary to name them, a fill's legs are those of one time and place whose sizes are in the order's ratio. The time is exact if the order's first legs share theirs. */
     private void removeFill(Trade leg, List<ExecutionId> busted, Map<String, FirstFill> firsts) {
         boolean isExact =
                 firsts.values().stream().map(FirstFill::timeNs).distinct().count() == 1;
@@ -78,7 +100,8 @@ final class WholeBusts {
                                 && (isExact
                                         ? other.timeNs() == leg.timeNs()
                                         : OtherNames.isSameTime(other.timeNs(), leg.timeNs()))
-                                && scaled(other, leg, firsts).equals(scaled(leg, other, firsts)))
+                                && scaled(other, leg, firsts).equals(scaled(leg, other, firsts))
+                                && placeOf(other) == placeOf(leg))
                         .limit(1))
                 .toList();
         if (fill.size() == firsts.size()) {
