@@ -7,4 +7,5 @@
 - **Test:** `NumberingTest.aGapFillIsJudgedByTheNextConnectionIfThisOneLeavesTheCheckUnanswered` and `aLostStoreIsALossIfTheConnectionEndsBeforeTheNumberingIsChecked`.
 - **Cost:** After such a break the gap is asked for once more.
 - **First form:** It held the bookmark back after every Logon, and not only after one with a gap. With it, seed 8953 of the well-behaved venue was flagged falsely, by an older fault that the other timing happened to reach:
-  each shard was down for one of two connections, so the second never knew of the first, and a Logout and a new numbering came within the first's lease. That seed passes now, but nothing was done about that fault.
+  each shard was down for one of two connections, so the second never knew of the first, and a Logout and a new numbering came within the first's lease. That seed passes now, but the fault is open.
+  `RenumberingTest.soItIsIfTheOtherShardMissesTheNext` shows it, and is expected to fail. No fix was tried. It has the cause of [two Logons that know nothing of each other](two-logons-unknown-to-each-other.md).

@@ -135,10 +135,6 @@ class RenumberingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A call whose node dies as it is answered passes for a standby's if another node logs on within its lease",
-            withExceptions = AssertionError.class)
     void aNewNumberingJustAfterAnotherNodesCallWasAnsweredIsALoss() {
         endADay();
         dieWhileDialling("a1");
@@ -179,6 +175,40 @@ class RenumberingTest {
         time.pass(A_WHILE);
         shards.getLast().comeBack();
         time.pass(A_WHILE);
+        assertQuietAndExact();
+    }
+
+    @Test
+    void aConnectionThatOneShardMissedIsTakenUpByTheNext() {
+        goOnFromAConnectionThatOneShardMissed(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "If each shard misses one of two connections, the next numbering is told as the first one's loss",
+            withExceptions = AssertionError.class)
+    void soItIsIfTheOtherShardMissesTheNext() {
+        goOnFromAConnectionThatOneShardMissed(true);
+    }
+
+    private void goOnFromAConnectionThatOneShardMissed(boolean isOtherDown) {
+        shards.getLast().goDown();
+        SimulatedNode first = logOn(venue, "a1");
+        assertThat(venue.awaitLogon()).isTrue();
+        time.pass(Duration.ofMillis(200));
+        first.kill();
+        if (isOtherDown) {
+            shards.getFirst().goDown();
+        }
+        shards.getLast().comeBack();
+        logOn(venue, "b2");
+        assertThat(venue.awaitLogon()).isTrue();
+        shards.getFirst().comeBack();
+        trade(3);
+        venue.logOut();
+        venue.renumber();
+        logOn(venue, "c1");
+        time.pass(Duration.ofMinutes(2));
         assertQuietAndExact();
     }
 }

@@ -230,6 +230,74 @@ class SessionsTest {
         }
     }
 
+    /** After a Logout b1 calls and falls silent, and two seconds later c1 has caught up with a new numbering. */
+    private List<Link> callAndNewNumbering() {
+        first.report(LOGGED_OUT, nowS);
+        Link call = new Link("b1");
+        gapsAt(102);
+        Link renumbered = new Link("c1");
+        renumbered.vouch();
+        assertThat(gapsAt(103)).isEmpty();
+        return List.of(call, renumbered);
+    }
+
+    @Test
+    void aCallThatIsNeverHeardOfAfterANewNumberingIsALoss() {
+        Link renumbered = callAndNewNumbering().getLast();
+        assertThat(gapsAt(105)).containsExactly("reset-V");
+        renumbered.vouch();
+        desk.send(new GapDismissal("reset-V", "ann", "loaded"));
+        assertThat(gapsAt(106)).isEmpty();
+    }
+
+    @Test
+    void aLaterConnectionOfThatNumberingDoesNotAccountForTheCall() {
+        List<Link> links = callAndNewNumbering();
+        links.getLast().report(DROPPED, null);
+        Link next = new Link("c1");
+        next.continues = links.stream().map(link -> link.id).toList();
+        next.vouch();
+        assertThat(gapsAt(105)).containsExactly("reset-V");
+    }
+
+    @Test
+    void norDoesItsLogout() {
+        callAndNewNumbering().getLast().report(LOGGED_OUT, nowS);
+        assertThat(gapsAt(105)).containsExactly("reset-V");
+    }
+
+    @Test
+    void aStandbyThatDiesAfterTheNewNumberingFlagsNobody() {
+        List<Link> links = callAndNewNumbering();
+        links.getFirst().report(OPENING, null);
+        assertQuietWhile(links.getLast());
+    }
+
+    @Test
+    void aCallThatTheNumberingAccountsForFlagsNobody() {
+        first.report(LOGGED_OUT, nowS);
+        Link call = new Link("b1");
+        gapsAt(102);
+        Link next = new Link("c1");
+        next.report(LOGGED_ON, null);
+        assertQuietWhile(next.continuing(call));
+    }
+
+    @Test
+    void aCallThatDiesBesideALiveCopyFlagsNobodyThoughASecondCopyBegins() {
+        var _ = new Link("b1");
+        gapsAt(101);
+        new Link("c1").vouch();
+        assertQuietWhile(first);
+    }
+
+    private void assertQuietWhile(Link alive) {
+        for (int i = 0; i < 10; i++) {
+            alive.vouch();
+            assertThat(gapsAt(nowS + 1)).isEmpty();
+        }
+    }
+
     @Test
     void aNewNumberingAfterTheUpgradeIsJudgedByItsLogon() {
         first.report(LOGGED_OUT, nowS);

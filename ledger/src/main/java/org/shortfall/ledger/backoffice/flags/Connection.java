@@ -126,6 +126,11 @@ final class Connection {
         return standing == Standing.WHOLE;
     }
 
+    /** It was dialled, its node has told of no answer, and nothing else has been made of it. */
+    boolean isCall() {
+        return standing == Standing.UNPROVEN && latest.state() == State.OPENING && latest.logonNumber() == 0;
+    }
+
     /** Whether a connection that goes on with its numbering lacks nothing from before. */
     boolean leavesNothingOut() {
         return isWhole() || (standing == Standing.COVERED && latest.bookmark().fingerprint() != 0);

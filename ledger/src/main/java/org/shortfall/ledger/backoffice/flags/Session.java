@@ -59,7 +59,9 @@ final class Session {
         }
         for (Connection earlier : connections) {
             long id = earlier.latest.connection();
-            if (report.continues().contains(id) && !continuedBefore.contains(id)) {
+            if (report.continues().contains(id)
+                    && !continuedBefore.contains(id)
+                    && overtakerOf(earlier).orElse(own).equals(own)) {
                 takeUp(own, earlier);
             }
         }
@@ -124,6 +126,9 @@ final class Session {
         }
         first(each -> each.aliveNs > each.rivalOpenedNs && (each.isOpen() || each.latest.state() == State.LOGGED_OUT))
                 .ifPresent(this::takeLossBack);
+        for (Connection call : all(each -> !each.isConnectedAt(nowNs))) {
+            overtakerOf(call).ifPresent(renumbered -> lose(List.of(call), renumbered));
+        }
         if (!any(Connection::isWhole) && any(each -> each.mayHaveSentAt(nowNs))) {
             // An older Logon may have been answered by a node that has just died.
             first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0))
@@ -142,14 +147,30 @@ final class Session {
         setGap(nowNs);
     }
 
-    /** The gap has a name of its own, so that catching up does not end it. */
-    private void beginAnew(Connection renumbered) {
-        boolean isOnlyLoss = gaps.openForNewNumbering(source, name, provedNs());
-        for (Connection each : connections) {
-            each.rivalOpenedNs = isOnlyLoss && each.isWhole() ? renumbered.openedNs : Connection.UNDATED;
+    /**
+     * The connection that logged on within a call's last lease, and caught up without accounting for it. Only the end of that lease
+     * tells a standby from a node that was answered and died. No later connection can account for the call, as its numbering is gone.
+     */
+    private Optional<Connection> overtakerOf(Connection call) {
+        if (!call.isCall()
+                || any(copy -> copy.isWhole() && copy.openedNs <= call.heardNs && copy.aliveNs > call.heardNs)) {
+            return Optional.empty();
         }
-        all(Connection::isWhole).forEach(lost -> lost.close(Standing.CLOSED));
+        return first(each -> each.hasCaughtUp && each.openedNs > call.heardNs && call.isConnectedAt(each.openedNs));
+    }
+
+    private void beginAnew(Connection renumbered) {
+        lose(all(Connection::isWhole), renumbered);
         renumbered.standing = Standing.WHOLE;
+    }
+
+    /** The gap has a name of its own, so that catching up does not end it. */
+    private void lose(List<Connection> lost, Connection renumbered) {
+        boolean isOnlyLoss = gaps.openForNewNumbering(source, name, provedNs(lost));
+        for (Connection each : connections) {
+            each.rivalOpenedNs = isOnlyLoss && lost.contains(each) ? renumbered.openedNs : Connection.UNDATED;
+        }
+        lost.forEach(each -> each.close(Standing.CLOSED));
     }
 
     /** A first copy whose reports were only held up has proved to be alive beside the new numbering, so that is a second copy. */
@@ -179,7 +200,8 @@ final class Session {
                     source,
                     name,
                     lacking == null
-                            ? Phrase.of(Wording.SILENT_SESSION, source, Gaps.secondOf(provedNs()))
+                            ? Phrase.of(
+                                    Wording.SILENT_SESSION, source, Gaps.secondOf(provedNs(all(Connection::isWhole))))
                             : Phrase.of(
                                     Wording.MISSING_MESSAGES,
                                     source,
@@ -187,8 +209,8 @@ final class Session {
         }
     }
 
-    private long provedNs() {
-        return all(Connection::isWhole).stream()
+    private static long provedNs(List<Connection> among) {
+        return among.stream()
                 .mapToLong(each -> each.provedNs == Connection.NEVER ? each.openedNs : each.provedNs)
                 .max()
                 .orElse(0);
