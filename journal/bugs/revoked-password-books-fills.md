@@ -6,4 +6,4 @@
 - **Fix:** While its node may miss a revocation, a session keeps asking every shard, with the HTTP gateway's own check. Closing it at once, or after 20 s, would have cost the fills of a venue that can't resend.
 - **Test:** `MissedRevocationTest`.
 - **Cost:** A query of each shard for each session, about once a second, while a node is out of touch.
-- **Left:** A node that reaches no shard can't learn of the revocation. It holds the reports that come meanwhile, and books them when it is back.
+- **Later:** A node that reached no shard [booked what it had held](held-reports-outlive-their-token.md).

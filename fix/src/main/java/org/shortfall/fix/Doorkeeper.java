@@ -121,9 +121,10 @@ final class Doorkeeper implements IoFilterChainBuilder {
             if (credential == null) {
                 removeStranger(connection);
             }
-            String refusal = credential == null ? refusalOfLogon(connection, (String) message) : credential.refusal();
+            String refusal = credential == null ? refusalOfLogon(connection, (String) message) : credential.admit();
             if (refusal == null) {
-                requireNonNull(dropCopy).receiver().onMessage(new FixConnection(connection, next), (String) message);
+                requireNonNull(dropCopy).receiver().onMessage(new FixConnection(connection, next, credential), (String)
+                        message);
             } else {
                 if (dropCopy != null) {
                     dropCopy.receiver().onRefused("its Logon was refused: the node's log says why");

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
+import org.shortfall.model.Limits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.ConfigError;
@@ -21,6 +22,7 @@ import quickfix.SessionSettings;
 /** One session at one node, put together. It books what is received, and rejects by name what can't be booked. */
 final class DropCopy implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DropCopy.class);
+    private static final String DENIED = "the node was out of touch, and has since found the API token revoked";
 
     private final FixSession config;
     private final Booker booker;
@@ -76,10 +78,12 @@ final class DropCopy implements AutoCloseable {
 
     private CompletableFuture<Runnable> save(List<Pipeline.Step> steps) {
         List<FixEnvelope> messages = new ArrayList<>(steps.size());
+        List<FixEnvelope> denied = new ArrayList<>();
         List<CompletableFuture<?>> notes = new ArrayList<>();
         long cameNs = 0;
         for (Pipeline.Step step : steps) {
             switch (step) {
+                case Pipeline.Book book when book.clearance().get() == Clearance.DENIED -> denied.add(book.message());
                 case Pipeline.Book book -> {
                     messages.add(book.message());
                     cameNs = book.cameNs();
@@ -88,8 +92,27 @@ final class DropCopy implements AutoCloseable {
                 case Pipeline.Then _ -> {}
             }
         }
+        if (!denied.isEmpty()) {
+            notes.add(openGapForDenied());
+        }
         return CompletableFuture.allOf(notes.toArray(CompletableFuture<?>[]::new))
-                .thenCombine(book(messages, cameNs), (_, results) -> () -> answer(messages, results));
+                .thenCombine(book(messages, cameNs), (_, results) -> () -> {
+                    answer(messages, results);
+                    answer(denied, denied.stream().map(DropCopy::denial).toList());
+                });
+    }
+
+    /** They may be true fills from before the revocation, and their numbers count as received. */
+    private CompletableFuture<?> openGapForDenied() {
+        String gap = "revoked-" + Reporter.nameOf(config);
+        return booker.openGap(
+                gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
+                "reports from %s are not booked, and their node's log has them: %s"
+                        .formatted(config.senderCompId(), DENIED));
+    }
+
+    private static Booker.Settled denial(FixEnvelope message) {
+        return new Booker.Settled(Result.REJECTED, message.type(), "", DENIED);
     }
 
     /** Unless a look-up fails, the booker throws only by a bug of its own. That must cost no more than the message that meets it. */

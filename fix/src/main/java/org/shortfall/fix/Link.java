@@ -92,7 +92,7 @@ final class Link {
         FixEnvelope logon = handshake.held.getFirst();
         boolean reset = logon.flag(ResetSeqNumFlag.FIELD);
         forerunners = new Forerunners(earlier, logon.number(), reset);
-        early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message)));
+        early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message, from.clearance())));
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
         numbering = new Numbering(forerunners.start(), parts.garbledCopies, new Findings());

@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +40,18 @@ final class Pipeline implements AutoCloseable {
 
     private static final int MOST_GATHERED = 8 * MOST_IN_BATCH;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration CLEARANCE_PAUSE = Duration.ofMillis(10);
 
     sealed interface Step {}
 
     /** An application message to book, which had come by this {@link System#nanoTime}. */
-    record Book(FixEnvelope message, long cameNs) implements Step {
+    record Book(FixEnvelope message, long cameNs, Supplier<Clearance> clearance) implements Step {
+        Book(FixEnvelope message, Supplier<Clearance> clearance) {
+            this(message, System.nanoTime(), clearance);
+        }
+
         Book(FixEnvelope message) {
-            this(message, System.nanoTime());
+            this(message, () -> Clearance.GIVEN);
         }
     }
 
@@ -75,6 +81,9 @@ final class Pipeline implements AutoCloseable {
     private volatile long progressNs;
     private volatile boolean stopped;
 
+    /** Meanwhile as much may gather as may wait for a shard. */
+    private volatile boolean awaitsClearance;
+
     Pipeline(String name, Saver saver, Scheduler scheduler) {
         this.scheduler = scheduler;
         this.saver = saver;
@@ -99,7 +108,8 @@ final class Pipeline implements AutoCloseable {
     /** While the session waits here, so does its socket. Returns false if nothing more will be saved. */
     boolean awaitRoom() throws InterruptedException {
         while (!stopped
-                && (gathered.size() >= MOST_GATHERED || unsettledCharacters.get() > MOST_UNSETTLED_CHARACTERS)) {
+                && ((gathered.size() >= MOST_GATHERED && !awaitsClearance)
+                        || unsettledCharacters.get() > MOST_UNSETTLED_CHARACTERS)) {
             MILLISECONDS.sleep(1);
         }
         return !stopped;
@@ -120,6 +130,7 @@ final class Pipeline implements AutoCloseable {
         roomInFlight.acquire(MOST_IN_BATCH);
         gathered.drainTo(steps, MOST_IN_BATCH - 1);
         roomInFlight.release(MOST_IN_BATCH - steps.size());
+        awaitClearance(steps);
         CompletableFuture<Runnable> outcome = send(steps);
         var _ = outcome.handle((_, _) -> true)
                 .completeOnTimeout(false, OVERDUE_AFTER.toMillis(), MILLISECONDS)
@@ -128,6 +139,16 @@ final class Pipeline implements AutoCloseable {
                     roomForBatches.release();
                 });
         inFlight.put(new Batch(steps, outcome));
+    }
+
+    private void awaitClearance(List<Step> steps) throws InterruptedException {
+        for (Step step : steps) {
+            while (step instanceof Book book && book.clearance.get() == Clearance.AWAITED) {
+                awaitsClearance = true;
+                Thread.sleep(CLEARANCE_PAUSE);
+            }
+        }
+        awaitsClearance = false;
     }
 
     private CompletableFuture<Runnable> send(List<Step> steps) throws InterruptedException {

@@ -6,15 +6,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Grant;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
+import org.shortfall.node.Node;
 
 class MissedRevocationTest {
     private static final FixSession VENUE = FixSession.of("venue", "4.2", "VENUE");
@@ -52,6 +59,48 @@ class MissedRevocationTest {
                 FixCluster.await(() -> venue.disconnects() > before);
             }
             assertThat(cluster.margin(account).equity()).isEqualByComparingTo("2");
+        }
+    }
+
+    /** The gateway's node stays at what it knew of the token at the Logon, as one does that is cut off. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatANodeHeldWhileItReachedNoShardIsBookedOnlyIfTheTokenIsStillGood(boolean isRevoked, @TempDir Path folder)
+            throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, false, List.of(VENUE))) {
+            AtomicReference<Grant> known = new AtomicReference<>(Grant.of(Set.of(Role.FILLS)));
+            cluster.gateway.close();
+            cluster.gateway =
+                    FixGateway.start(cluster.folder, cluster.folder.config().node("a1"), _ -> known::get);
+            Messages buy = cluster.buyer(VENUE, "A");
+            ApiTokens tokens = new ApiTokens(cluster.client);
+            String token = tokens.issue("venue", Set.of(Role.FILLS), Scope.EVERYTHING)
+                    .join()
+                    .secret();
+            try (Counterparty venue = Counterparty.logOn(cluster.folder, "a1", VENUE, token)) {
+                venue.send(buy.fill("1", 1, "49"));
+                venue.awaitSaved();
+                if (isRevoked) {
+                    tokens.revoke("venue").join();
+                }
+                cluster.nodes.values().forEach(Node::close);
+                known.set(new Grant(Set.of(Role.FILLS), Grant.Knowledge.BEHIND));
+                venue.send(buy.fill("2", 1, "49"), buy.fill("3", 1, "49"));
+                cluster.awaitState("venue", FixHealth.State.STUCK);
+
+                cluster.nodes.replaceAll((name, _) -> Node.start(cluster.folder, name));
+                FixCluster.await(() -> Stream.of(Result.values())
+                                .mapToLong(result -> cluster.gateway.count("VENUE", result))
+                                .sum()
+                        >= 3);
+                assertThat(cluster.margin("A").equity()).isEqualByComparingTo(isRevoked ? "1" : "3");
+                if (isRevoked) {
+                    assertThat(cluster.gateway.count("VENUE", Result.REJECTED)).isEqualTo(2);
+                    assertThat(cluster.margin("A").reasons().toString()).contains("revoked-VENUE");
+                } else {
+                    FixCluster.await(() -> !cluster.margin("A").incomplete());
+                }
+            }
         }
     }
 }
