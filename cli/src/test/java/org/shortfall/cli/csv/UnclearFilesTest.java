@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
@@ -387,11 +388,28 @@ class UnclearFilesTest {
             book~A,U123,100,,           | 100 U123
             book,~A,ELM,1,500,                   | 1 ELM
             book~A,OAK,200,main~A,ELM,5,main,    | 200 OAK 5 ELM
-            book~A,OAK,200~A,ELM,1,500           | 200 OAK 1 ELM
+            book~A,OAK,200~A,ELM,1,500           | '1,500' may be one number
+            book~A,ELM,1,500~A,OAK,200           | '1,500' may be one number
+            description~A,ELM,-1,500.5~A,OAK,200 | '-1,500.5' may be one number
+            book,note~A,OAK,200,main~A,ELM,1,500 | 200 OAK 1 ELM
+            book~A,OAK,200,~A,ELM,1,500          | 200 OAK 1 ELM
+            book~A,OAK,200~A,ELM,1,main          | 200 OAK 1 ELM
+            book~A,OAK,200~A,ELM,1,500~A,FIR,2000,500 | 200 OAK 1 ELM 2000 FIR
+            description~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | 1 ELM 200 OAK 2 FIR
             """)
     void aCommaInANumberMovesNoCells(String rest, String expected) {
         assertThat(read(RowKind.POSITIONS, "account,instrument,quantity," + rest, UnclearFilesTest::figure))
                 .contains(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a number with a comma and no quotes is misread if its row leaves out a last cell, and no other does",
+            withExceptions = AssertionError.class)
+    void norWhereNoOtherRowIsShort() {
+        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,book~A,ELM,1,500", UnclearFilesTest::figure))
+                .containsAnyOf("may be one number", "1500 ELM");
     }
 
     @ParameterizedTest
