@@ -16,11 +16,11 @@ both the same answer: either the first is wrong with no flag, or the ordinary da
 
 - **A trade that nobody sent has just the figures of one whose bust comes after the statement.** The statement agrees, as it does on an ordinary day when a trade is busted after the cut-off. The inputs are the same, so
   there is no fix. The next statement books it. `LateStatementTest.aLostTradeMayBeJustLikeABustedOne` is expected to fail.
-- **A dividend comes after a statement whose break was just its amount, and then comes cash of that amount too, which is dismissed.** The break was taken for the dividend, so that was never paid. This one has a sign, and
-  the other order is mended: a dismissal uses up its break. In this order only the account's worker knew that the amounts matched, and it keeps no trace. Flagging each dismissal that equals a break would flag every late wire.
-  A fix is left to try: keep the matched dividend beside the account's unpaid ones. It showed once in about 150,000 wide weeks (seed -182297). `MayBeStatedTest.soItIsIfTheCashComesLast` is expected to fail.
-- **A future that only a statement has has gained just an unpaid dividend's amount.** The balance agrees, so the dividend passes for paid, and is missing until its pay date. If the trade never comes there is no sign, as for a deposit.
-  If it comes and is dismissed, the check that follows dismissed cash would flag it. That is left to try. `RareWeeksTest.aFuturesGainIsNoDividend` is expected to fail.
+- **A future that only a statement has has gained just an unpaid dividend's amount, and its trade never comes.** The balance agrees, so the dividend passes for paid, as with the deposit above, and is missing until its pay date.
+  On an ordinary day the dividend has been paid, and the future was traded at the statement's price. [If the trade comes, it is flagged](dismissed-money-passes-for-a-dividend.md).
+- **Shares come and go between two statements, over an ex time, and nobody sends the trades.** In seed -303085 a purchase is lost, and the stock goes ex and is bought out for cash. The statement has no shares, a cash break of 795.87,
+  and not yet the dividend of 166.50. Nothing names the stock, so the inputs are those of a deposit that nobody sent, and a flag would fall on every cash break in a week with a dividend.
+  The statement after the pay date books it. `RareWeeksTest.sharesThatWereNeverSeenAreOwedTheirDividend` is expected to fail.
 
 ## A false flag of the same kind
 

@@ -213,9 +213,6 @@ class MayBeStatedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a late dividend is lost if a break of just its amount turns out to have been other cash",
-            withExceptions = AssertionError.class)
     void soItIsIfTheCashComesLast() {
         reconcile(30 * HOUR, 100);
         desk.send(DIVIDEND);
@@ -223,6 +220,70 @@ class MayBeStatedTest {
         desk.send(new Dismissal("A", position(), "ann", "the statement has it"));
 
         assertThat(desk.cash("A").intValue() == 1200 || !causes("A").isEmpty()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cash, true", "cash, false", "part, true", "part, false", "sale, true", "sale, false"})
+    void aBreakThatHeldAnyDismissedMoneyLeavesALateDividendInDoubt(String kind, boolean isDividendFirst) {
+        reconcile(30 * HOUR, 100);
+        if (isDividendFirst) {
+            desk.send(DIVIDEND);
+            assertThat(causes("A")).isEmpty();
+        }
+        desk.restart();
+        dismiss(
+                kind.equals("sale")
+                        ? new Fill("s", 1, "A", "", "Y", -2, 50 * ONE, 25 * HOUR)
+                        : cash(1, kind.equals("part") ? 40 : 100, "USD", 25 * HOUR));
+        desk.restart();
+        desk.send(DIVIDEND);
+
+        assertThat(causes("A")).containsExactly(isDividendFirst ? Reason.Cause.DIVIDEND_IN_BREAK : DIVIDEND_TWICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD, 45", "EUR, 25"})
+    void cashOfAnotherStatementOrCurrencyLeavesItAlone(String currency, long hour) {
+        reconcile(30 * HOUR, 100);
+        reconcile(60 * HOUR, 700);
+        desk.send(DIVIDEND);
+        dismiss(cash(1, 700, currency, hour * HOUR));
+
+        assertThat(causes("A")).isEmpty();
+        assertThat(desk.cash("A")).isEqualByComparingTo("1800");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneBreakStandsForOneLateDividend(boolean hasTwoBreaks) {
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+        reconcile(30 * HOUR, 100);
+        reconcile(60 * HOUR, hasTwoBreaks ? 100 : 0);
+        desk.send(DIVIDEND);
+        desk.restart();
+        desk.send(new Dividend("d", 2, "Y", ONE, 21 * HOUR));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("1200");
+        assertThat(causes("A")).isEqualTo(hasTwoBreaks ? List.of() : List.of(DIVIDEND_TWICE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "true, false, true", "false, true, true", "false, false, false"})
+    void aTradeThatAStatementHadWithNoCashBreakMayHavePassedForADividend(
+            boolean seemsPaid, boolean movedTheHolding, boolean flagged) {
+        desk.send(DIVIDEND);
+        List<Accrual> paid = Stream.of(new Accrual(
+                        20 * HOUR, desk.rig.ledger.names().instruments().id("X")))
+                .filter(_ -> seemsPaid)
+                .toList();
+        desk.send(new CutOff("A", 30 * HOUR, true));
+        List<OfPosition> lines = movedTheHolding ? tenShares(30 * HOUR).positions() : List.of();
+        desk.send(new StatementAdjustment(
+                "A", 30 * HOUR, position(), position(), 0, true, lines, List.of(), "ann", "why", paid));
+        desk.restart();
+        dismiss(FILL);
+
+        assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
     }
 
     @Test
@@ -708,6 +769,12 @@ class MayBeStatedTest {
                 .toList();
         assertThat(desk.send(new StatementAdjustment(
                         "A", cutOffNs, position(), position(), 0, true, List.of(), lines, "ann", "why", List.of(paid))))
+                .isEqualTo(SAVED);
+    }
+
+    private void dismiss(Input late) {
+        desk.send(late);
+        assertThat(desk.send(new Dismissal("A", position(), "ann", "the statement has it")))
                 .isEqualTo(SAVED);
     }
 

@@ -167,13 +167,7 @@ public sealed interface AccountEffect extends Effect {
             implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
-            for (Accrual paid : cash.mayPay(target)) {
-                String name = payers.get(paid.instrument());
-                if (name != null) {
-                    target.noted()
-                            .raise(account, new NotedDoubt(cause, paid.instrument(), name, paid.exTimeNs(), position));
-                }
-            }
+            cash.mayPay(target).forEach(paid -> doubt(target, account, cause, paid, payers, position));
         }
     }
 
@@ -215,6 +209,37 @@ public sealed interface AccountEffect extends Effect {
                     .end(
                             account,
                             doubt -> doubt.position() == position && doubt.cause() == Reason.Cause.DIVIDEND_IN_BREAK);
+        }
+    }
+
+    /**
+     * Doubts the late dividends that a cash break was taken for.
+     *
+     * @param bookedAt the break's position, or zero if that is no longer known
+     */
+    record BreakOfOtherMoney(long bookedAt, int currency, Map<Integer, String> payers, long position)
+            implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.history()
+                    .takenBreaks(account, currency)
+                    .filter(taken -> bookedAt == 0 || taken.position() == bookedAt)
+                    .forEach(taken ->
+                            doubt(target, account, Reason.Cause.DIVIDEND_IN_BREAK, taken.dividend(), payers, position));
+        }
+    }
+
+    private static void doubt(
+            Book target,
+            int account,
+            Reason.Cause cause,
+            Accrual dividend,
+            Map<Integer, String> payers,
+            long position) {
+        String name = payers.get(dividend.instrument());
+        if (name != null) {
+            target.noted()
+                    .raise(account, new NotedDoubt(cause, dividend.instrument(), name, dividend.exTimeNs(), position));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
@@ -13,6 +14,7 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.accounts.NotedDoubt;
+import org.shortfall.margin.accounts.TakenBreak;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
@@ -296,16 +298,22 @@ public sealed interface BookEffect extends Effect {
             NotedDoubt doubt,
             List<RecentFills.Trade> fillsSince)
             implements BookEffect {
-        public enum Lack {
+        public sealed interface Finding {}
+
+        public enum Lack implements Finding {
             HAS_IT,
             LACKED,
             UNKNOWN
         }
 
+        /** It has it as the cash break that was booked at this position. */
+        public record AsBreak(long position) implements Finding {}
+
         /** Tells from an account's statements whether it lacks a dividend of this amount. Any thread may ask. */
         @FunctionalInterface
         public interface Judge {
-            Lack of(int account, BigDecimal amount);
+            /** {@code isTaken} says whether the break of a position stands for another dividend already. */
+            Finding of(int account, BigDecimal amount, LongPredicate isTaken);
         }
 
         @Override
@@ -326,11 +334,15 @@ public sealed interface BookEffect extends Effect {
                 }
             }
             owed.forEach((account, amount) -> {
-                Lack lack = amount.signum() == 0 ? Lack.HAS_IT : judge.of(account, amount);
-                if (lack == Lack.UNKNOWN) {
+                LongPredicate isTaken = position ->
+                        book.history().takenBreaks(account, currency).anyMatch(taken -> taken.position() == position);
+                Finding found = amount.signum() == 0 ? Lack.HAS_IT : judge.of(account, amount, isTaken);
+                if (found == Lack.UNKNOWN) {
                     book.noted().raise(account, doubt);
                 }
-                if (lack != Lack.HAS_IT) {
+                if (found instanceof AsBreak(long position)) {
+                    book.history().take(account, new TakenBreak(position, currency, doubt.accrual()));
+                } else if (found != Lack.HAS_IT) {
                     book.addCash(account, currency, amount);
                     book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
                 }

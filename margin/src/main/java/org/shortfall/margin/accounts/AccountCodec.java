@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.shortfall.model.Reason;
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
  * doubt    = cause as text, instrument, name, time, position. With flag 256, a count and these follow the cash
+ * taken    = position, currency + 1, ex time, instrument. With flag 512, a count and these come last
  * past     = instrument, book, split, big
  * provenance = count, fingerprint less the one before..., count, (instrument, book, zigzag price)...,
  *            count, (instrument, book, big in millionths)...
@@ -44,6 +46,7 @@ import org.shortfall.model.Reason;
 public final class AccountCodec {
     private static final int VERSION = 1;
     private static final int DOUBTS = 256;
+    private static final int TAKEN_BREAKS = 512;
     private static final int PORTFOLIO = 1;
     private static final int INCOMPLETE = 2;
     private static final int PAST = 4;
@@ -73,6 +76,7 @@ public final class AccountCodec {
                 | (account.incomplete ? INCOMPLETE : 0)
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
                 | (account.provenance.doubts().isEmpty() ? 0 : DOUBTS)
+                | (account.provenance.takenBreaks.isEmpty() ? 0 : TAKEN_BREAKS)
                 | (fractions ? FRACTIONS : 0)
                 | (account.provenance.isEmptyButForAccruals() ? 0 : PROVENANCE)
                 | (account.provenance.accruals.isEmpty() ? 0 : ACCRUALS)
@@ -123,7 +127,20 @@ public final class AccountCodec {
                 put(CAUSES.indexOf(tie.cause()));
             });
         }
+        writeTakenBreaks(account.provenance.takenBreaks);
         return Arrays.copyOf(bytes, length);
+    }
+
+    private void writeTakenBreaks(List<TakenBreak> breaks) {
+        if (!breaks.isEmpty()) {
+            put(breaks.size());
+        }
+        for (TakenBreak taken : breaks) {
+            put(taken.position());
+            put(taken.currency() + 1L);
+            put(taken.dividend().exTimeNs());
+            put(taken.dividend().instrument());
+        }
     }
 
     private void write(List<NotedDoubt> doubts) {
@@ -257,7 +274,18 @@ public final class AccountCodec {
         for (long left = (flags & TIES) == 0 ? 0 : get(in); left > 0; left--) {
             account.ties.add(new Tie((int) get(in), CAUSES.get((int) get(in))));
         }
+        if ((flags & TAKEN_BREAKS) != 0) {
+            account.provenance.takenBreaks = readTakenBreaks(in);
+        }
         return account;
+    }
+
+    private static List<TakenBreak> readTakenBreaks(ByteBuffer in) {
+        List<TakenBreak> breaks = new ArrayList<>();
+        for (long left = get(in); left > 0; left--) {
+            breaks.add(new TakenBreak(get(in), Math.toIntExact(get(in) - 1), new Accrual(get(in), (int) get(in))));
+        }
+        return List.copyOf(breaks);
     }
 
     private static void readLots(ByteBuffer in, Lots lots, boolean fractions) {

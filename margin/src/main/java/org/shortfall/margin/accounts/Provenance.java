@@ -23,6 +23,8 @@ public final class Provenance {
     /** What each recent dividend paid the account, until a statement has included it. */
     final NavigableMap<Accrual, BigDecimal> accruals = new TreeMap<>();
 
+    List<TakenBreak> takenBreaks = List.of();
+
     private List<NotedDoubt> doubts = List.of();
 
     record Key(int instrument, int book) {
@@ -46,7 +48,7 @@ public final class Provenance {
         doubts = doubts.stream().filter(chosen.negate()).toList();
     }
 
-    /** Accruals and doubts are stored under flags of their own. */
+    /** Accruals, taken breaks and doubts are stored under flags of their own. */
     boolean isEmptyButForAccruals() {
         return openings.isEmpty() && carriedAt.isEmpty() && settled.isEmpty();
     }
@@ -56,6 +58,7 @@ public final class Provenance {
         carriedAt.putAll(original.carriedAt);
         settled.putAll(original.settled);
         accruals.putAll(original.accruals);
+        takenBreaks = original.takenBreaks;
         doubts = original.doubts;
     }
 }

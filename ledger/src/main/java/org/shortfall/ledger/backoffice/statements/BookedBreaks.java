@@ -108,6 +108,12 @@ public final class BookedBreaks {
                         && Math.abs(line.millionths) >= Math.abs(millionths));
     }
 
+    /** The same, by any amount and either way. */
+    boolean moved(int account, int instrument, long tradeNs) {
+        int survivor = state.names.instruments().survivor(instrument);
+        return include(account, survivor, 1, tradeNs) || include(account, survivor, -1, tradeNs);
+    }
+
     /**
      * Whether a statement since a trade's time has booked a break that is large enough to include a change to it. A break
      * is the net of all differences, such as a commission, so it need not be as large as the change.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -14,22 +15,19 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend;
+import org.shortfall.ledger.effects.BookEffect.LackedDividend.Finding;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.Effects;
-import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.margin.accounts.LotHistory;
 import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.model.Accrual;
-import org.shortfall.model.CashMovement;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
 import org.shortfall.model.StatementAdjustment;
@@ -86,7 +84,7 @@ public record StatedActions(Sections state, Effects effects) {
             voidComparisons(sizes.keySet().stream().mapToInt(Integer::intValue));
             return sizes.isEmpty()
                     ? null
-                    : (account, amount) -> sizes.containsKey(account)
+                    : (account, amount, _) -> sizes.containsKey(account)
                                     && sizes.get(account)
                                                     .multiply(BigDecimal.TWO)
                                                     .compareTo(amount.abs())
@@ -100,20 +98,20 @@ public record StatedActions(Sections state, Effects effects) {
         ByAccount<Shown> history = state.history.accounts.copy();
         return stated.isEmpty()
                 ? null
-                : (account, amount) -> {
+                : (account, amount, isTaken) -> {
                     Shown shown = history.get(account);
                     return stated.get(account) && shown != null
-                            ? lackOf(shown, exTimeNs, currency, amount)
+                            ? find(shown.cashBreaksSince(exTimeNs, currency), amount, isTaken)
                             : Lack.HAS_IT;
                 };
     }
 
-    private static Lack lackOf(Shown shown, long exTimeNs, int currency, BigDecimal amount) {
-        List<CashBreak> since = shown.cashBreaksSince(exTimeNs, currency);
-        if (since.stream().anyMatch(found -> found.isKnown() && LotHistory.isToTheCent(found.amount(), amount))) {
-            return Lack.HAS_IT;
-        }
-        return since.isEmpty() ? Lack.LACKED : Lack.UNKNOWN;
+    private static Finding find(List<CashBreak> since, BigDecimal amount, LongPredicate isTaken) {
+        return since.stream()
+                .filter(found -> found.isOf(amount) && !isTaken.test(found.position()))
+                .<Finding>map(found -> new LackedDividend.AsBreak(found.position()))
+                .findFirst()
+                .orElse(since.isEmpty() ? Lack.LACKED : Lack.UNKNOWN);
     }
 
     /** A comparison that has yet to be booked may have found this dividend as a break. */
@@ -180,37 +178,6 @@ public record StatedActions(Sections state, Effects effects) {
         doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs());
     }
 
-    /** Follows the dismissal of cash that a statement has. If that had no break, the cash may have passed for a dividend, or for its lack. */
-    void dismissed(int account, CashMovement cash) {
-        Shown shown = state.history.of(account);
-        int currency = state.instruments.currencyId(cash.currency());
-        // A break that was this cash can't stand for a late dividend too.
-        shown.cashBreaksSince(cash.timeNs(), currency).stream()
-                .filter(found -> found.isKnown() && LotHistory.isToTheCent(found.amount(), cash.amount()))
-                .findFirst()
-                .ifPresent(found -> state.history.forgetAmount(account, found));
-        if (!shown.isReconciled()
-                || cash.timeNs() <= shown.openedNs()
-                || shown.cashBreaks().stream()
-                        .anyMatch(found -> found.cutOffNs() >= cash.timeNs() && found.currency() == currency)) {
-            return;
-        }
-        Included included = shown.included();
-        if (included != null && included.cutOffNs() >= cash.timeNs()) {
-            note(account, Reason.Cause.DIVIDEND_IN_BREAK, included.first());
-        }
-        Payment opposite = new Payment(
-                account,
-                currency,
-                cash.amount().negate(),
-                state.cutOffs.of(account).cashNs(),
-                false);
-        effects.toAccount(
-                account,
-                new AccountEffect.MayPayDividend(
-                        opposite, Reason.Cause.DIVIDEND_IN_BREAK, state.dividends.payers(), state.progress.position()));
-    }
-
     /** Follows a statement's change to a holding, which may be from any time since the account was last checked. */
     void changed(int account, int instrument, long cutOffNs) {
         doubtDividends(account, instrument, state.history.of(account).checkedNs(), cutOffNs);
@@ -265,7 +232,7 @@ public record StatedActions(Sections state, Effects effects) {
         }
     }
 
-    private void note(int account, Reason.Cause cause, Accrual accrual) {
+    void note(int account, Reason.Cause cause, Accrual accrual) {
         effects.toAccount(account, new AccountEffect.Noted(doubt(cause, accrual.instrument(), accrual.exTimeNs())));
     }
 

@@ -7,7 +7,6 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.margin.accounts.LotHistory;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Trade;
 
@@ -24,9 +23,9 @@ public record StatedCharges(Sections state) {
             return true;
         }
         CashBreak first = since.getFirst();
-        if (since.size() == 1 && first.isKnown() && LotHistory.isToTheCent(first.amount(), cash)) {
+        if (since.size() == 1 && first.isOf(cash)) {
             // Another trade's charges may be just as large, and the break can't stand for both.
-            state.history.forgetAmount(account, first);
+            new StatedMoney(state).explain(account, first, currencyId);
         } else {
             state.history.setAmended(account, state.postings.presentNs());
             state.doubts.raise(

@@ -87,6 +87,7 @@ public record StatedTrades(Sections state) {
     void dismissing(int account, int instrument, long timeNs) {
         state.history.hadUnbookedTrade(account);
         state.statedActions.dismissed(account, instrument, timeNs);
+        new StatedMoney(state).dismissed(account, instrument, timeNs);
         if (state.history.of(account).amendedNs() != 0) {
             state.doubts.raise(
                     account,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.LotHistory;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
@@ -30,14 +31,14 @@ public final class StatementHistory {
     /** The statement after a long weekend has the interest of up to so many days. */
     private static final BigDecimal MOST_DAYS = BigDecimal.valueOf(5);
 
-    /** The amount is zero if it is not known. */
+    /** The amount is zero if it is not known. So is the position if it stands for several, which may be in any currency. */
     public record CashBreak(long cutOffNs, int currency, BigDecimal amount, long position) {
         static CashBreak unknown(long cutOffNs) {
             return new CashBreak(cutOffNs, Terms.USD, BigDecimal.ZERO, 0);
         }
 
-        boolean isKnown() {
-            return amount.signum() != 0;
+        boolean isOf(BigDecimal money) {
+            return amount.signum() != 0 && LotHistory.isToTheCent(amount, money);
         }
 
         boolean isLike(int otherCurrency, BigDecimal other) {
@@ -77,7 +78,7 @@ public final class StatementHistory {
         /** Those that may include cash of this time and currency. */
         List<CashBreak> cashBreaksSince(long timeNs, int currency) {
             return cashBreaks.stream()
-                    .filter(found -> found.cutOffNs >= timeNs && (found.currency == currency || !found.isKnown()))
+                    .filter(found -> found.cutOffNs >= timeNs && (found.currency == currency || found.position == 0))
                     .toList();
         }
 
@@ -238,7 +239,9 @@ public final class StatementHistory {
     void forgetAmount(int account, CashBreak found) {
         Shown old = of(account);
         List<CashBreak> cash = old.cashBreaks.stream()
-                .map(each -> each.equals(found) ? CashBreak.unknown(found.cutOffNs) : each)
+                .map(each -> each.equals(found)
+                        ? new CashBreak(found.cutOffNs, found.currency, BigDecimal.ZERO, found.position)
+                        : each)
                 .toList();
         put(
                 account,

@@ -118,7 +118,7 @@ public final class Statements {
         } else if (waiting != null
                 && waiting.input() instanceof CashMovement cash
                 && state.suspense.isHeldByCutOff(waiting)) {
-            state.statedActions.dismissed(account, cash);
+            new StatedMoney(state).dismissed(account, cash);
         } else if (waiting != null
                 && waiting.input() instanceof Delivery delivery
                 && state.suspense.isHeldByCutOff(waiting)) {

@@ -1,0 +1,13 @@
+# Money that was dismissed had passed for a dividend
+
+- **Found by:** The property test of a week in random orders, which a model wrote: seeds -182297, -259334 and 306263. A developer (a model) found the second dividend by reading.
+- **How it showed:** A statement had a break of 10. A dividend of 10 came late and was taken for it. Then a deposit of 10 came and was dismissed, and equity was 20,500 for 20,510 with no flag.
+  In the other, a future that only the statement had had gained just an unpaid dividend, and its trade was dismissed.
+- **Cause:** Nothing kept that a break had been taken for a dividend, so it could also stand for cash, a charge or a second dividend. A dismissed trade was not checked as dismissed cash was.
+- **Fix:** The account keeps each `TakenBreak`. Dismissed cash of any amount, a dismissed trade or delivery, and a late charge all go through `StatedMoney`. If their statement had a break, it can't be a dividend too,
+  whichever came first. If it had none, the dividends that it was taken to include are flagged, and so are the unpaid ones if it changed the trade's holding.
+- **Test:** In `MayBeStatedTest`: `soItIsIfTheCashComesLast`, `aBreakThatHeldAnyDismissedMoneyLeavesALateDividendInDoubt`, `oneBreakStandsForOneLateDividend` and
+  `aTradeThatAStatementHadWithNoCashBreakMayHavePassedForADividend`. `RareWeeksTest` has the seeds.
+- **Weighed:** Flagging every unpaid dividend at each such dismissal would flag most accounts whose second copy of a trade is dismissed. The break keeps its currency, as the copy of a book that `why` uses has no terms to look it up in.
+- **Cost:** A false `dividend_in_break` if a second copy of a trade is dismissed under a statement that paid a dividend, or a future that was traded at just the statement's price while one is unpaid. An account's stored form has a new flag, which only version 5 sets.
+- **Left:** Dismissed trades that leave the holding as it was and lose just a dividend that has been paid. It passes for unpaid, as it does if [they never come](no-sign-in-the-back-office.md). No wide week has shown that.

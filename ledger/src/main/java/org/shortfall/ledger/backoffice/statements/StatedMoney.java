@@ -1,0 +1,88 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.Payment;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Reason;
+
+/**
+ * Money that a statement proves to have had, though the shard lacked it then. If it was in a break, that break is no late dividend.
+ * If there was none, it may have passed for a dividend's payment, or for its lack.
+ */
+record StatedMoney(Sections state) {
+    void dismissed(int account, CashMovement cash) {
+        int currency = state.instruments.currencyId(cash.currency());
+        if (dismissedWithNoBreak(account, currency, cash.amount(), cash.timeNs())) {
+            doubtUnpaid(account, currency, cash.amount().negate(), false);
+        }
+    }
+
+    /** Follows the dismissal of a trade or a delivery. What a future gained up to a statement is not kept, so no amount is known. */
+    void dismissed(int account, int instrument, long timeNs) {
+        if (!state.instruments.isListed(instrument) || !state.cutOffs.coversCash(account, timeNs)) {
+            return;
+        }
+        int currency = state.instruments.get(instrument).terms().currency();
+        // With no break of any kind it is a second copy of a trade, and most accounts have some unpaid dividend.
+        if (dismissedWithNoBreak(account, currency, null, timeNs)
+                && state.bookedBreaks.moved(account, instrument, timeNs)) {
+            doubtUnpaid(account, currency, BigDecimal.ZERO, true);
+        }
+    }
+
+    /** The break can't stand for a late dividend too, whether that has come already or is still to come. */
+    void explain(int account, CashBreak found, int currency) {
+        state.history.forgetAmount(account, found);
+        state.statedActions
+                .effects()
+                .toAccount(
+                        account,
+                        new AccountEffect.BreakOfOtherMoney(
+                                found.position(), currency, state.dividends.payers(), state.progress.position()));
+    }
+
+    /** Doubts the dividends that the money may have passed for, and says whether its statements had no break in its currency. */
+    private boolean dismissedWithNoBreak(int account, int currency, @Nullable BigDecimal amount, long timeNs) {
+        Shown shown = state.history.of(account);
+        if (timeNs <= shown.openedNs()) {
+            return false;
+        }
+        List<CashBreak> since = shown.cashBreaksSince(timeNs, currency);
+        if (!since.isEmpty()) {
+            CashBreak holder = since.stream()
+                    .filter(found -> amount != null && found.isOf(amount))
+                    .findFirst()
+                    .orElse(since.getFirst());
+            explain(account, holder, currency);
+        }
+        if (!shown.isReconciled() || since.stream().anyMatch(found -> found.currency() == currency)) {
+            return false;
+        }
+        Included included = shown.included();
+        if (included != null && included.cutOffNs() >= timeNs) {
+            state.statedActions.note(account, Reason.Cause.DIVIDEND_IN_BREAK, included.first());
+        }
+        return true;
+    }
+
+    private void doubtUnpaid(int account, int currency, BigDecimal amount, boolean isAnyAmount) {
+        Payment opposite =
+                new Payment(account, currency, amount, state.cutOffs.of(account).cashNs(), isAnyAmount);
+        state.statedActions
+                .effects()
+                .toAccount(
+                        account,
+                        new AccountEffect.MayPayDividend(
+                                opposite,
+                                Reason.Cause.DIVIDEND_IN_BREAK,
+                                state.dividends.payers(),
+                                state.progress.position()));
+    }
+}
