@@ -16,6 +16,8 @@ A row has the sign if it is whole, and it brings back a term in one of three way
 - as it came with the standing opening price, in the definition or the day's file;
 - after a row that only changed terms, such as a rise by hand, replaced it.
 
+An instrument from before the upgrade has an unknown past, so [the first cut of each rate](bugs/upgrade-forgets-replaced-rates.md) counts as a sign too.
+
 What is left has no sign: rows that only change terms, and whole rows that replace each other at one opening price. Both are how a desk raises a rate and lowers it again.
 
 The flag ends when the term changes again, unless that row has the sign too and does not put back what the first displaced. So loading today's file again ends it, and loading another old one does not.

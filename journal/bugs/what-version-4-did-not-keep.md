@@ -1,7 +1,7 @@
-# Rates, confirmations and refusals from before the upgrade (open)
+# Terms, confirmations and refusals from before the upgrade (open)
 
 - **Found by:** a tester of the operator's tools (a model), in a search of stories cut by an upgrade.
-- **How it shows:** an old `instruments` file brings back rates that were replaced under 0.4.0. A row of `confirmations` from then trusts one later misprint. An action that 0.4.0 refused flags nobody until it is sent again.
+- **How it shows:** an old `instruments` file brings back terms that were replaced under 0.4.0. Only [the first cut of each rate](upgrade-forgets-replaced-rates.md) is flagged: not a higher rate, another term, or an account's. A row of `confirmations` from then trusts one later misprint. An action that 0.4.0 refused flags nobody until it is sent again.
 - **Cause:** version 5 remembers all three, and version 4's state has no trace of any.
 - **Test:** three of `ResentAfterUpgradeTest` are expected to fail.
 
@@ -11,8 +11,8 @@ A node may start from a snapshot of version 4, and all three must reach one stat
 
 | After the upgrade | One history | The other, an ordinary day |
 |---|---|---|
-| A whole row with the standing price and lower rates | It is an old file's, and should be refused | The desk has edited the rate in its file, as 0.4.0's manual says to |
+| A whole row with other terms | It is an old file's, and should be flagged | The desk has edited its file, as 0.4.0's manual says to, or the term comes new with each day's file |
 | A row of `confirmations` for a suspect mark | It was loaded before, and should be refused | It is new |
 | Nothing | A dividend was refused, and its holders should be flagged | None was sent |
 
-Refusing or flagging in the first history does so in the second. Loading the latest actions again after the upgrade books or flags each one that was refused.
+Refusing or flagging in the first history does so in the second. That price is paid for cuts of rates, which are rare and can hide a shortfall. To pay it for every term would flag most holders on the first day. Loading the latest actions again after the upgrade books or flags each one that was refused.

@@ -125,6 +125,56 @@ class OldTermsTest {
         assertThat(doubts(desk, "A").contains(OLD_TERMS)).isEqualTo(isFlagged);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "4700, 13200, true",
+        "5300, 13200, true",
+        "4950, 12100, true",
+        "4700, 11300, false",
+        "5300, 12700, false"
+    })
+    void aMarginFollowsThePriceOnlyInProportion(int price, int margin, boolean isFlagged) {
+        String row = "F kind=future multiplier=50 price=%d contract_margin=%d";
+        save(row.formatted(5000, 12000));
+        desk.send(new OpeningPosition("A", "", "F", Quantity.of(1), Desk.price("5000")));
+
+        save(row.formatted(price, margin), row.formatted(5000, 12000));
+
+        assertThat(doubts(desk, "A").contains(OLD_TERMS)).isEqualTo(isFlagged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 5050})
+    void anyFileFromBeforeARiseOfAMarginThatFollowsThePriceIsFlagged(int price) {
+        String row = "F kind=future multiplier=50 price=%d contract_margin=%d";
+        save(row.formatted(5000, 10000));
+        desk.send(new OpeningPosition("A", "", "F", Quantity.of(1), Desk.price("5000")));
+        save(row.formatted(5050, 10100), row.formatted(5100, 10200), row.formatted(5110, 13000));
+        restart(desk);
+
+        save(row.formatted(price, 2 * price));
+
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "51:6 52:5 53:7 51:5, false",
+        "51:6 52:5 53:7 54:6 55:8 53:6, false",
+        "51:6 52:5 53:5 54:7 52:5, true",
+        "51:5 52:6 50:6 53:7 50:5, true",
+        "51:6 52:6 53:7 52:7 54:7 55:8 52:6, true"
+    })
+    void aTermThatComesAndGoesIsOldOnlyBesideACloseThatItStoodWith(String days, boolean isFlagged) {
+        for (String day : ("50:5 " + days).split(" ")) {
+            assertThat(doubts(desk, "A")).as("before " + day).isEmpty();
+            save("X kind=stock price=%s0000".formatted(day.replace(":", " liquid_quantity=")));
+            restart(desk);
+        }
+
+        assertThat(doubts(desk, "A").contains(OLD_TERMS)).isEqualTo(isFlagged);
+    }
+
     @Test
     void aDeskThatSendsWholeRowsMovesARateUpAndDown() {
         for (int rate : new int[] {30, 50, 30, 90, 50, 10, 90, 30}) {

@@ -14,7 +14,10 @@ import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
 import static org.shortfall.model.Reason.Cause.UNCHECKED_REPEAT;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
@@ -25,6 +28,8 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Timed;
 
 /** Inputs that were first sent under version 4, which kept less of them. */
 class ResentAfterUpgradeTest {
@@ -55,14 +60,62 @@ class ResentAfterUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "rates that were replaced before version 5 come back with an old file",
-            withExceptions = AssertionError.class)
     void replacedRatesStayReplaced() {
         desk.send(Rows.terms("X long_rate=0.5"));
         upgrade();
 
         desk.send(FIRST_TERMS);
+
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "kind=stock price=99 long_rate=0.25, true",
+        "long_rate=0.6; kind=stock price=99 long_rate=0.25, true",
+        "kind=stock price=99 long_rate=0.25; kind=stock price=100 long_rate=0.5, false",
+        "kind=stock price=101 long_rate=0.5, false",
+        "kind=stock price=101 long_rate=0.6, false",
+        "kind=stock price=101 long_rate=0.6; kind=stock price=102 long_rate=0.5, false",
+        "kind=stock price=98 long_rate=0.2; kind=stock price=99 long_rate=0.25, true",
+        "kind=stock price=101 long_rate=0.4; long_rate=0.45; kind=stock price=102 long_rate=0.3, false",
+        "long_rate=0.25, false"
+    })
+    void onlyTheFirstCutOfARateIsDoubted(String rows, boolean isFlagged) {
+        desk.send(Rows.terms("X long_rate=0.5"));
+        upgrade();
+
+        for (String row : rows.split("; ")) {
+            desk.send(Rows.terms("X " + row));
+            ContractDesk.restart(desk);
+        }
+
+        assertThat(doubts(desk, "A").contains(OLD_TERMS)).isEqualTo(isFlagged);
+    }
+
+    @Test
+    void anInstrumentFromAfterTheUpgradeHasNoUnknownPast() {
+        upgrade();
+        List<Input> definition = List.of(Rows.terms("Z kind=stock price=10 long_rate=0.5"));
+        desk.rig.apply(new Timed(10 * SECOND, new Records(1, Records.UNSTAMPED, true, definition)));
+        desk.send(new OpeningPosition("B", "", "Z", 10));
+
+        desk.send(Rows.terms("Z kind=stock price=11 long_rate=0.25"));
+
+        assertThat(doubts(desk, "B")).doesNotContain(OLD_TERMS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other terms than rates that were replaced before version 5 come back with an old file",
+            withExceptions = AssertionError.class)
+    void otherReplacedTermsStayReplaced() {
+        Input file = Rows.terms("X kind=stock price=100 liquid_quantity=900");
+        desk.send(file);
+        desk.send(Rows.terms("X liquid_quantity=9"));
+        upgrade();
+
+        desk.send(file);
 
         assertThat(doubts(desk, "A")).contains(OLD_TERMS);
     }

@@ -43,6 +43,7 @@ public final class Definitions {
         this.met = met;
         contradictions = new Contradictions(state);
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
+        state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
     }
 
     /**

@@ -32,22 +32,40 @@ public final class ReplacedRates {
     /** These do so too where they are worked out from the price. */
     private static final Set<String> SIZES = Set.of("contract_margin", "liquid_quantity");
 
+    /** How far rounding may take a size's move from its price's. A margin that an exchange raises moves further. */
+    private static final double ROUNDING = 0.02;
+
+    /** The terms of which a lower value asks for less. Each is always a number. */
+    private static final Set<String> CHARGES =
+            Set.of("long_rate", "short_rate", "option_rate", "move_down", "move_up", "addon_rate", "contract_margin");
+
     // What a key is about. These are stored.
     private static final String REPLACED = "replaced";
-    private static final String FIRST_SET = "set";
+    private static final String CHANGED = "changed";
+    private static final String ORIGINAL = "original";
     private static final String LAST_REPLACED = "ended";
+    private static final String STOOD = "stood";
     private static final String EDITED = "edited";
     private static final String DISPLACED = "displaced";
     private static final String STATED_PRICE = "price";
+    private static final String BEFORE_FIRST_CUT = "cut";
+    private static final long UPGRADE = RecentKeys.key("upgrade");
 
-    /** Its values are journal positions, but for a stated price and a displaced term. */
+    /** Its values are journal positions, but for a stated price, a displaced term and a charge before its first cut. */
     public final RecentKeys rows = new RecentKeys();
 
-    /** The position at which each opening price was last replaced. A day's file has many, which must not crowd out the others. */
+    /**
+     * The position at which each opening price was first replaced, and the changed terms that stood with it. A day's file has many,
+     * which must not crowd out the others.
+     */
     public final RecentKeys pastRows = new RecentKeys();
 
-    /** An instrument with its opening price, or an account with 0, and its terms by column. */
-    private record Row(String name, long price, Map<String, String> terms) {
+    /**
+     * An instrument with its opening price, or an account with 0, and its terms by column.
+     *
+     * @param hasUnknownPast it is an instrument from before the upgrade, when no replaced term was noted
+     */
+    private record Row(String name, long price, Map<String, String> terms, boolean hasUnknownPast) {
         long key(String about, String column) {
             return RecentKeys.key(about, name, Long.toString(price), column, term(column));
         }
@@ -60,9 +78,17 @@ public final class ReplacedRates {
             return RecentKeys.key(name, Long.toString(price));
         }
 
+        long columnKey(String about, String column) {
+            return RecentKeys.key(about, name, column);
+        }
+
         /** Its value is the fingerprint of the term that a doubted row displaced. */
         long doubtKey(String column) {
-            return RecentKeys.key(DISPLACED, name, column);
+            return columnKey(DISPLACED, column);
+        }
+
+        long number(String column) {
+            return Long.parseLong(term(column));
         }
 
         long fingerprint(String column) {
@@ -84,6 +110,13 @@ public final class ReplacedRates {
 
     public ReplacedRates(Sections state) {
         this.state = state;
+    }
+
+    /** The note is the oldest key, so the upgrade is forgotten before any cut since. */
+    void noteUpgrade() {
+        if (state.instruments.count() > 0) {
+            rows.put(UPGRADE, state.progress.position());
+        }
     }
 
     /**
@@ -111,9 +144,10 @@ public final class ReplacedRates {
                 rows.put(key, newPrice);
             }
         }
+        boolean hasUnknownPast = rows.has(UPGRADE) && !state.arrivals.isDefinitionRecorded(id);
         change(
-                new Row(name, oldPrice, termsOf(old)),
-                new Row(name, newPrice, termsOf(given)),
+                new Row(name, oldPrice, termsOf(old), hasUnknownPast),
+                new Row(name, newPrice, termsOf(given), hasUnknownPast),
                 isWhole,
                 new Doubt(
                         state.doubts.isOnInstrument(id, Cause.OLD_TERMS),
@@ -169,22 +203,36 @@ public final class ReplacedRates {
         boolean isEdit = isWhole && old.price == given.price;
         long position = state.progress.position();
         for (String column : changed) {
-            if (followsThePrice(old, given, column)) {
+            if (old.price != given.price && MARKET_DATA.contains(column)) {
                 continue;
             }
-            if (!isEdit || !rows.has(old.key(EDITED, column))) {
+            if (!rows.has(old.columnKey(CHANGED, column))) {
+                rows.put(old.keyAtAnyPrice(ORIGINAL, column), position);
+            }
+            rows.put(old.columnKey(CHANGED, column), position);
+            rows.put(old.keyAtAnyPrice(LAST_REPLACED, column), position);
+            if (!followsThePrice(old, given, column) && !(isEdit && rows.has(old.key(EDITED, column)))) {
                 rows.put(old.key(REPLACED, column), position);
             }
             if (isEdit) {
                 rows.put(given.key(EDITED, column), position);
             }
-            rows.put(old.keyAtAnyPrice(LAST_REPLACED, column), position);
-            if (!rows.has(given.keyAtAnyPrice(LAST_REPLACED, column))) {
-                rows.put(given.keyAtAnyPrice(FIRST_SET, column), position);
-            }
         }
         if (old.price != given.price) {
-            pastRows.put(old.priceKey(), position);
+            notePastPrice(old, position);
+        }
+    }
+
+    /** A term that has never changed needs no key: it stood with every price until it does. */
+    private void notePastPrice(Row old, long position) {
+        long firstReplaced = pastRows.timeNs(old.priceKey());
+        pastRows.put(old.priceKey(), firstReplaced == RecentKeys.ABSENT ? position : firstReplaced);
+        for (String column : old.terms.keySet()) {
+            if (!MARKET_DATA.contains(column)
+                    && rows.has(old.columnKey(CHANGED, column))
+                    && !rows.has(old.key(REPLACED, column))) {
+                pastRows.put(old.key(STOOD, column), position);
+            }
         }
     }
 
@@ -196,14 +244,14 @@ public final class ReplacedRates {
         boolean endedAny = false;
         for (String column : changed) {
             long key = given.doubtKey(column);
-            long replaced = isWhole ? replacedAt(old, given, column) : RecentKeys.ABSENT;
-            if (replaced == RecentKeys.ABSENT || rows.timeNs(key) == given.fingerprint(column)) {
+            String sign = isWhole && !followsThePrice(old, given, column) ? signOfAge(old, given, column) : null;
+            if (sign == null || rows.timeNs(key) == given.fingerprint(column)) {
                 endedAny |= rows.remove(key);
             } else {
                 if (!rows.has(key)) {
                     rows.put(key, old.fingerprint(column));
                 }
-                doubt.raise.accept(column + ", replaced at position " + replaced);
+                doubt.raise.accept(column + ", " + sign);
             }
         }
         if (endedAny && given.terms.keySet().stream().noneMatch(column -> rows.has(given.doubtKey(column)))) {
@@ -211,40 +259,69 @@ public final class ReplacedRates {
         }
     }
 
-    /** The position at which this row's term was replaced, if it has ever stood together with its opening price. */
-    private long replacedAt(Row old, Row given, String column) {
-        if (followsThePrice(old, given, column)) {
-            return RecentKeys.ABSENT;
+    private @Nullable String signOfAge(Row old, Row given, String column) {
+        long replaced = replacedAt(old, given, column);
+        if (replaced != RecentKeys.ABSENT) {
+            return "replaced at position " + replaced;
         }
-        long priceReplaced = pastRows.timeNs(given.priceKey());
-        long termReplaced = rows.timeNs(given.keyAtAnyPrice(LAST_REPLACED, column));
-        boolean outlastedThePrice = old.price != given.price
-                && rows.timeNs(given.keyAtAnyPrice(FIRST_SET, column)) < priceReplaced
-                && priceReplaced <= termReplaced;
-        return outlastedThePrice ? termReplaced : rows.timeNs(given.key(REPLACED, column));
+        return takeAsFirstCut(old, given, column) ? "perhaps replaced before the upgrade" : null;
     }
 
-    /** A size may be rounded, so it can move up to twice as far as its price. */
+    /** The position at which this row's term was replaced, if it has ever stood together with its opening price. */
+    private long replacedAt(Row old, Row given, String column) {
+        long priceReplaced = pastRows.timeNs(given.priceKey());
+        boolean outlastedThePrice = old.price != given.price
+                && priceReplaced != RecentKeys.ABSENT
+                && (priceReplaced <= rows.timeNs(given.keyAtAnyPrice(ORIGINAL, column))
+                        || pastRows.has(given.key(STOOD, column)));
+        return rows.timeNs(
+                outlastedThePrice ? given.keyAtAnyPrice(LAST_REPLACED, column) : given.key(REPLACED, column));
+    }
+
+    /**
+     * Any charge that has not stood since the upgrade may have been replaced before it. To keep later days quiet, only the first
+     * cut is doubted, with the rows that stay below what it cut while that doubt lasts.
+     */
+    private boolean takeAsFirstCut(Row old, Row given, String column) {
+        if (!old.hasUnknownPast || !CHARGES.contains(column)) {
+            return false;
+        }
+        long key = given.columnKey(BEFORE_FIRST_CUT, column);
+        if (rows.has(key)) {
+            return rows.has(given.doubtKey(column)) && given.number(column) < rows.timeNs(key);
+        }
+        boolean isCut =
+                given.number(column) < old.number(column) && !rows.has(given.keyAtAnyPrice(LAST_REPLACED, column));
+        if (isCut) {
+            rows.put(key, old.number(column));
+        }
+        return isCut;
+    }
+
+    /** A margin moves with its price, and a liquid quantity may also move against it, as one that stands for a sum of money does. */
     private static boolean followsThePrice(Row old, Row given, String column) {
         if (old.price == given.price) {
             return false;
+        } else if (!SIZES.contains(column)) {
+            return MARKET_DATA.contains(column);
         }
-        return SIZES.contains(column)
-                ? move(Long.parseLong(old.term(column)), Long.parseLong(given.term(column)))
-                        <= 2 * move(old.price, given.price)
-                : MARKET_DATA.contains(column);
+        double ofPrice = move(old.price, given.price);
+        double ofSize = move(old.number(column), given.number(column));
+        double slack = Math.min(Math.abs(ofPrice), ROUNDING);
+        return Math.abs(ofSize - ofPrice) <= slack
+                || (column.equals("liquid_quantity") && Math.abs(ofSize + ofPrice) <= slack);
     }
 
-    /** As a share of the larger. They differ. */
+    /** The change in size, as a share of the larger. They differ. */
     private static double move(long from, long to) {
-        return Math.abs((double) to - from) / Math.max(Math.abs(from), Math.abs(to));
+        return ((double) Math.abs(to) - Math.abs(from)) / Math.max(Math.abs(from), Math.abs(to));
     }
 
     private static Row rowOf(Account account) {
         Map<String, String> terms = new LinkedHashMap<>();
         terms.put("method", account.method().name());
         terms.put("house_multiplier", String.valueOf(account.houseMultiplier()));
-        return new Row("account " + account.account(), 0, terms);
+        return new Row("account " + account.account(), 0, terms, false);
     }
 
     /** It leaves out a contract's size and strike, which have checks of their own, and its feed, which flags if it is wrong. */

@@ -69,6 +69,11 @@ public final class Arrivals implements Section {
         return timeNs <= latestUnrecordedNs && Math.max(1, timeNs) <= rows.get(id, UNRECORDED_NS);
     }
 
+    /** It is not for an instrument from before the upgrade. */
+    public boolean isDefinitionRecorded(int id) {
+        return rows.get(id, DEFINED_NS) != 0;
+    }
+
     /** When the deciding shard took the input in hand. */
     public long nowNs() {
         return state.propagation.isTaking() ? state.propagation.acceptedNs() : state.calendar.bodyNs();
