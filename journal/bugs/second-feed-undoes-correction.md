@@ -16,4 +16,4 @@
   What remains is a journal with 90 and an image with 100, as after a true correction to 100 while the nodes were down. So 100 applies, and a copy that has not seen the feed replace 90 does not vouch for it until the next tick.
   A price that a dividend has lowered looks the same to the desk, on an ordinary morning, so the ledger now tells it of those.
   The tests are `aCorrectionWithinOneEpochOutlastsTheOnlySiteThatHadIt`, `anImageThatNoRunningSiteCanJudgeIsStaleUntilTheNextTick` and `anImageOfAPriceThatADividendHasLoweredIsFresh`.
-  The cost is that a true correction which only an image brings is stale too. The doubt is not journaled, so a second restart of that site ends it.
+  The cost is that a true correction which only an image brings is stale too. [The tick's date keeps the doubt](second-restart-ends-doubt.md) through a restart.

@@ -24,6 +24,12 @@ import org.shortfall.protocol.Watermark;
 
 /** Checks this site's feed messages and passes on the ticks of defined instruments. */
 final class FeedIntake {
+    /**
+     * A correction that no copy saw being made is dated this late, so the journal keeps the doubt through any restart. Half of it
+     * counts, as a publisher may have dated the same tick a little later before its own restart.
+     */
+    private static final long UNPROVEN_NS = 600;
+
     static final int MAX_HELD_TICKS = 250_000;
 
     /** Leaves room for feeds that start before any of their instruments is defined. */
@@ -158,6 +164,7 @@ final class FeedIntake {
         boolean mayCorrectTheJournal = !isBehindTheJournal(message);
         Map<Integer, Integer> disputedRows = new TreeMap<>();
         BitSet unseen = new BitSet();
+        BitSet unproven = new BitSet();
         long[] timesNs = new long[ticks.size()];
         for (int row = 0; row < timesNs.length; row++) {
             int id = catalogue.idOf(ticks, row);
@@ -175,6 +182,9 @@ final class FeedIntake {
                 latest.follow(id, sourceNs, table);
             }
             timesNs[row] = latest.date(id, price, sourceNs, isLatest);
+            if (isFirstWord && price == table.journaledPrice(id) && isUnproven(sourceNs, table.journaledTimeNs(id))) {
+                unproven.set(id);
+            }
             if (meetsTheJournal
                     && price == latest.price(id)
                     && price != table.journaledPrice(id)
@@ -183,6 +193,10 @@ final class FeedIntake {
                 disputedRows.put(id, row);
                 unseen.set(id, isFirstWord && sourceNs >= exTimesNs.getOrDefault(id, Long.MIN_VALUE));
             }
+        }
+        if (!unproven.isEmpty()) {
+            latest.unproven.or(unproven);
+            mentions.contest(message.feed(), unproven);
         }
         if (!disputedRows.isEmpty()) {
             Marks.Builder disputed = new Marks.Builder(disputedRows.size());
@@ -194,6 +208,10 @@ final class FeedIntake {
             disputes.raise(message.feed(), disputed.build(), outdated, unseen, nowNs);
         }
         return ticks.withTimes(timesNs);
+    }
+
+    private static boolean isUnproven(long sourceNs, long journaledNs) {
+        return Corrections.mayDate(sourceNs, journaledNs) && journaledNs - sourceNs >= UNPROVEN_NS / 2;
     }
 
     /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */
@@ -258,8 +276,12 @@ final class FeedIntake {
                         && table.isJournaled(id, price, feed.latest.timeNs(id))
                         && !(dispute.outdated().get(id) && price == ticks.price(row))) {
                     feed.latest.follow(id, sourceNs, table);
-                    passOne(id, price, feed.latest.date(id, price, sourceNs, true), List.of());
-                    unproven.set(id, dispute.unseen().get(id) && price == ticks.price(row));
+                    long datedNs = feed.latest.date(id, price, sourceNs, true);
+                    if (dispute.unseen().get(id) && price == ticks.price(row)) {
+                        unproven.set(id);
+                        datedNs = feed.latest.redate(id, sourceNs, sourceNs + UNPROVEN_NS);
+                    }
+                    passOne(id, price, datedNs, List.of());
                 }
             }
             if (feed != null) {

@@ -58,6 +58,13 @@ final class FeedTicks {
         return timeNs;
     }
 
+    /** Dates the latest tick, which is of this source time, no earlier than that. Returns its date. */
+    long redate(int id, long sourceNs, long earliestNs) {
+        set(id, price(id), Math.max(timeNs(id), earliestNs));
+        corrections.adopt(id, sourceNs, timeNs(id));
+        return timeNs(id);
+    }
+
     /** Whether this is another price for the time of the latest tick. */
     boolean isCorrectedBy(int id, long price, long timeNs) {
         return isAt(id, timeNs) && price != price(id);

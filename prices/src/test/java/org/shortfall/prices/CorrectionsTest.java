@@ -141,6 +141,37 @@ class CorrectionsTest {
         assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
     }
 
+    @ParameterizedTest
+    @CsvSource({"90, false", "110, false", "90, true"})
+    void thatDoubtOutlastsAnotherRestart(long corrected, boolean isNextOfTheSameTime) {
+        live.clear(C);
+        send(A, false, false, new Ticks(new int[] {0, 0}, List.of(), new long[] {100, corrected}, new long[] {
+            timeNs, timeNs
+        }));
+        shard.time.runMs(300);
+        live.clear(A);
+        shard.restart(shard.site(A));
+        for (int restarts = 0; restarts < 3; restarts++) {
+            restart(C, tick(100, 0));
+            assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+        }
+
+        send(C, false, false, tick(95, isNextOfTheSameTime ? 0 : MS));
+        shard.time.runMs(400);
+        assertThat(mark()).isEqualTo(95);
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    void aCorrectionThatACopyHasSeenIsFreshAfterItsRestart() {
+        live.clear(A);
+        tickAt(100, C);
+        tickAt(90, C);
+        restart(C, tick(90, 0));
+
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
     @Test
     void anImageOfAPriceThatADividendHasLoweredIsFresh() {
         tickAt(100, C);
