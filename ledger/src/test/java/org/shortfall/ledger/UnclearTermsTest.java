@@ -95,6 +95,26 @@ class UnclearTermsTest {
         assertThat(doubts(desk, "C")).containsExactly(Reason.Cause.OPENED_PREMIUM);
     }
 
+    @Test
+    void aRowOfConfirmationsThatIsLoadedAgainEndsNoDoubtAtAnotherShard() {
+        ShardPair shards = new ShardPair();
+        shards.decide(
+                10,
+                terms("OIL kind=future price=70 multiplier=1000 contract_margin=5000"),
+                terms("OILC kind=call price=2 underlying=OIL strike=70 expiry=2040-01-20"),
+                new PriceConfirmation("OIL", "kim", "the price is right", 10 * Desk.SECOND, true));
+        shards.carry();
+        shards.second.send(new OpeningPosition("A", "", "OILC", 10));
+
+        shards.decide(20, new PriceConfirmation("OIL", "kim", "the price is right", 20 * Desk.SECOND, true));
+        shards.carry();
+        assertThat(doubts(shards.second, "A")).containsExactly(Reason.Cause.OPENED_PREMIUM);
+
+        shards.decide(30, new PriceConfirmation("OIL", "kim", "premiums are paid", 30 * Desk.SECOND, true));
+        shards.carry();
+        assertThat(doubts(shards.second, "A")).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "DJX-C410, DJX-C400 strike=400, 19, SAVED",
@@ -104,7 +124,9 @@ class UnclearTermsTest {
         "DJX-C410, DJXW-C400 strike=400 settles=am, 19, REFUSED",
         "DJX-C410 settles=am, DJXW-C400 strike=400 settles=pm, 19, SAVED",
         "DJX-C410, DJX-C410-W strike=410, 19, REFUSED",
-        "710045, 710046 strike=400, 19, REFUSED"
+        "710045, 710046 strike=400, 19, SAVED",
+        "710045, 710046 strike=410, 19, REFUSED",
+        "710045, W710046 strike=400, 19, REFUSED"
     })
     void namesShowWhetherAnIndexsOptionsAreOfOneSeries(String first, String second, int day, Outcome outcome) {
         String more = " kind=call price=5 underlying=DJX expiry=2027-03-" + day;

@@ -95,7 +95,7 @@ record Contradictions(Sections state) {
 
     /**
      * For names that are not both OSI symbols. Only a month's third Friday, or the Thursday before a holiday, has two series. The
-     * calls or the puts of one series have names that begin with the same word, and no strike twice.
+     * calls or the puts of one series have names that begin with the same word or have none, and no strike twice.
      */
     private static boolean mayBeOfTwoSeries(Instrument one, Instrument other, LocalDate expiry) {
         LocalDate thirdFriday = expiry.with(TemporalAdjusters.dayOfWeekInMonth(3, DayOfWeek.FRIDAY));
@@ -103,8 +103,7 @@ record Contradictions(Sections state) {
                 || !(expiry.equals(thirdFriday) || expiry.plusDays(1).equals(thirdFriday))) {
             return false;
         }
-        String word = firstWord(one.instrument());
-        return word.isEmpty() || !word.equals(firstWord(other.instrument())) || one.strike() == other.strike();
+        return !firstWord(one.instrument()).equals(firstWord(other.instrument())) || one.strike() == other.strike();
     }
 
     private static String firstWord(String name) {

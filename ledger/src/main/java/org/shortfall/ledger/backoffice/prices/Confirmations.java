@@ -38,17 +38,26 @@ public final class Confirmations {
             isOfJump = true;
             return Verdict.DUPLICATE;
         }
-        // With no doubt here it is carried again, for a shard that was down and saw the jump only later.
-        if (given.has(key) && !state.propagation.isTaking() && isInDoubt(confirmation.instrument())) {
-            return Verdict.refused(
-                    "%s was confirmed in these same words at %s, and is in doubt again: check it, and confirm it with another reason"
-                            .formatted(confirmation.instrument(), Times.toInstant(given.timeNs(key))));
+        if (given.has(key) && !state.propagation.isTaking()) {
+            return repeat(confirmation, key);
         }
         Verdict verdict = confirm(confirmation);
         if (verdict.holds()) {
             given.put(key, confirmation.timeNs());
         }
         return verdict;
+    }
+
+    /** Another shard may have a doubt that this one can't see, so a repeat ends none, and is carried with the price alone. */
+    private Verdict repeat(PriceConfirmation confirmation, long key) {
+        if (isInDoubt(confirmation.instrument())) {
+            return Verdict.refused(
+                    "%s was confirmed in these same words at %s, and is in doubt again: check it, and confirm it with another reason"
+                            .formatted(confirmation.instrument(), Times.toInstant(given.timeNs(key))));
+        }
+        isOfJump = true;
+        given.put(key, confirmation.timeNs());
+        return Verdict.SAVED;
     }
 
     /** Shards see a jump at different times, so the others go by the price that the deciding one trusts, and not by the time. */
