@@ -166,7 +166,7 @@ class OldTermsTest {
         "51:6 52:6 53:7 52:7 54:7 55:8 52:6, true"
     })
     void aTermThatComesAndGoesIsOldOnlyBesideACloseThatItStoodWith(String days, boolean isFlagged) {
-        for (String day : ("50:5 " + days).split(" ")) {
+        for (String day : ("50:5 " + days).split(" ", -1)) {
             assertThat(doubts(desk, "A")).as("before " + day).isEmpty();
             save("X kind=stock price=%s0000".formatted(day.replace(":", " liquid_quantity=")));
             restart(desk);

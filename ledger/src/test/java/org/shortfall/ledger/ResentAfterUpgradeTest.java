@@ -85,7 +85,7 @@ class ResentAfterUpgradeTest {
         desk.send(Rows.terms("X long_rate=0.5"));
         upgrade();
 
-        for (String row : rows.split("; ")) {
+        for (String row : rows.split("; ", -1)) {
             desk.send(Rows.terms("X " + row));
             ContractDesk.restart(desk);
         }
