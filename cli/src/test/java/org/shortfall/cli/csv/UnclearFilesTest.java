@@ -390,12 +390,12 @@ class UnclearFilesTest {
             book~A,OAK,200,main~A,ELM,5,main,    | 200 OAK 5 ELM
             book~A,OAK,200~A,ELM,1,500           | '1,500' may be one number
             book~A,ELM,1,500~A,OAK,200           | '1,500' may be one number
-            description~A,ELM,-1,500.5~A,OAK,200 | '-1,500.5' may be one number
+            cost~A,ELM,-1,500.5~A,OAK,200        | '-1,500.5' may be one number
             book,note~A,OAK,200,main~A,ELM,1,500 | 200 OAK 1 ELM
             book~A,OAK,200,~A,ELM,1,500          | 200 OAK 1 ELM
             book~A,OAK,200~A,ELM,1,main          | 200 OAK 1 ELM
             book~A,OAK,200~A,ELM,1,500~A,FIR,2000,500 | 200 OAK 1 ELM 2000 FIR
-            description~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | 1 ELM 200 OAK 2 FIR
+            cost~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | 1 ELM 200 OAK 2 FIR
             """)
     void aCommaInANumberMovesNoCells(String rest, String expected) {
         assertThat(read(RowKind.POSITIONS, "account,instrument,quantity," + rest, UnclearFilesTest::figure))
