@@ -2,7 +2,10 @@ package org.shortfall.consensus;
 
 /** What the host found on its disk at start-up. */
 public enum DiskState {
-    /** Freshly initialised, or used before and readable to its end. It may still be an old copy. */
+    /**
+     * Freshly initialised, or used before and readable to its end. It may still be an old copy. A fresh one
+     * becomes damaged if its shard turns out to have begun without it.
+     */
     INTACT,
     /**
      * The folder is missing or wiped. That counts as damaged, so that nodes which have lost their disks can never start

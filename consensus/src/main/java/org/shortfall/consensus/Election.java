@@ -123,6 +123,7 @@ final class Election {
         if (!won && hasWinningVotes()) {
             won = true;
             standing.spendTerm();
+            standing.noteVoted();
         }
         if (won) {
             boolean ready = canLead && standing.termIsDurable();
@@ -166,6 +167,7 @@ final class Election {
             enterTerm.accept(term);
         }
         standing.spendThrough(term);
+        standing.noteVoted();
         ballot = new Ballot(voter.link(candidate), term);
         spokeAt = AwakeClock.NEVER;
         repeat(ballot);

@@ -380,6 +380,11 @@ public final class Sequencer {
 
     private void dispatch(int from, Envelope envelope) {
         boolean current = envelope.term() == term();
+        if (envelope.message() instanceof FromLeader
+                || (envelope.message() instanceof PreVote heard
+                        && heard.logEnd().term() > 0)) {
+            voter.onShardHasBegun();
+        }
         switch (envelope.message()) {
             case Hello hello -> onHello(from, hello);
             case PreVote preVote -> roles.onPreVote(from, preVote);

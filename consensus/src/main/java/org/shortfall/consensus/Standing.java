@@ -24,6 +24,7 @@ final class Standing {
     private long pledgedTerm;
     private long ownEra;
     private long peersEra;
+    private boolean owesFirstVote;
     private boolean untraced;
     private boolean givenUp;
     private boolean floorKnown;
@@ -46,6 +47,7 @@ final class Standing {
         this.clock = clock;
         this.term = term;
         this.spentTerm = term;
+        this.owesFirstVote = term == 0;
         this.trust = damaged ? Trust.DAMAGED : Trust.UNVERIFIED;
         this.termWrite = disk.writeHardState(term, damaged);
     }
@@ -78,6 +80,20 @@ final class Standing {
     boolean mayLeadInEra(LogEnd end) {
         long era = Eras.of(term);
         return era == Eras.of(end.term()) || era == ownEra || era == peersEra;
+    }
+
+    /** Whether this disk had seen no term at the start, and the shard's first election can't do without this boot's vote. */
+    boolean owesFirstVote() {
+        return owesFirstVote && trust == Trust.UNVERIFIED;
+    }
+
+    void noteVoted() {
+        owesFirstVote = false;
+    }
+
+    void markDamaged() {
+        trust = Trust.DAMAGED;
+        termWrite = writeHardState();
     }
 
     /** See {@link DiskState#UNTRACED}. */
@@ -204,6 +220,8 @@ final class Standing {
     }
 
     void setAwaitsFounding(boolean awaits) {
+        // Two nodes may begin a forked shard without the third.
+        owesFirstVote = false;
         awaitsFounding = awaits;
     }
 

@@ -70,6 +70,15 @@ record Voter(
         }
     }
 
+    /** The shard has had a leader. A disk that had no part in electing the first stands in for one that is lost. */
+    void onShardHasBegun() {
+        if (standing.owesFirstVote()) {
+            standing.markDamaged();
+            host.onEvent("its disk is new, but its shard is not: it counts as damaged until it has caught up");
+            links.forEach(Link::announce);
+        }
+    }
+
     void becomeVerified(String how) {
         if (!standing.verified()) {
             standing.verify();

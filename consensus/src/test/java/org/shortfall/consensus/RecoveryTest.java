@@ -122,6 +122,8 @@ class RecoveryTest {
         cluster.restartWith(A, new SimDisk());
         cluster.restartWith(B, new SimDisk());
         cluster.restart(C);
+        cluster.sequencer(A).attest(NOW_S);
+        cluster.sequencer(C).attest(NOW_S);
         cluster.runMs(2000);
         save(5);
         long saved = cluster.node(C).appliedIndex;

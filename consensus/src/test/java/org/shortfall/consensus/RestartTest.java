@@ -8,6 +8,8 @@ import static org.shortfall.consensus.SimCluster.C;
 import static org.shortfall.consensus.Timeline.MS;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The restart rule. The {@link Checker} fails any of these if a committed entry is lost or changed. */
 class RestartTest {
@@ -122,6 +124,35 @@ class RestartTest {
             assertThat(cluster.acceptsWrites()).isFalse();
             assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoDisksAsTheyWereFirstMadeWaitLikeEmptyOnes(boolean isOneEmpty) {
+        saveOnAAndBOnly();
+        cluster.crash(A, B, C);
+        cluster.network.heal();
+        cluster.disks[A] = new SimDisk();
+        cluster.disks[B] = isOneEmpty ? SimDisk.empty() : new SimDisk();
+        for (int restart = 0; restart < 2; restart++) {
+            cluster.crash(A, B, C);
+            cluster.start(A, B, C);
+            assertThat(cluster.acceptsWrites()).isFalse();
+            assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");
+        }
+    }
+
+    @Test
+    void oneSuchDiskIsDamagedUntilItHasCaughtUp() {
+        assertThat(cluster.acceptsWrites()).isTrue();
+        cluster.restartWith(C, new SimDisk());
+        cluster.await("the mark", 1000, () -> cluster.status(C).damaged());
+        assertThat(cluster.status(C).verified()).isFalse();
+
+        cluster.crash(A, B, C);
+        cluster.started();
+        assertThat(cluster.status(C).damaged()).isFalse();
+        assertThat(cluster.acceptsWrites()).isTrue();
     }
 
     @Test
