@@ -7,14 +7,25 @@
 - **Test:** `NumberExchangeTest`: `numbersFromBeforeVersion5AreCopiedInPages`, and `aRecoveredShardGetsBackWhatItHadHeardOnceItsOwnLostFillsAreSaved`.
 - **Cost:** about 2 bytes of journal, once, for each number that is in no range. A lost fill that is sent only after the dismissal is a flagged `conflict`, where it was saved.
 
+## A number that is used again before the copy
+
+That was not noticed: while a recovery was open, or while the other shard had not yet answered after an upgrade.
+
+- **Fix:** before a shard tells another of the numbers that it saved without that one's set, it asks which of them the other has saved itself. The other looks in its originals and its fill index,
+  and the answer is journaled and flags `booked_twice`. So the state before the copy is that of any time when a shard has yet to hear, and no answer is flagged for the copy alone.
+- **Tests:** `NumberExchangeTest`: `aNumberThatIsUsedAgainDuringARecoveryIsNoticed` and `soIsOneFromBeforeVersion5WhicheverShardCopiesFirst`. `DisasterIT` does it on real processes, with a number that only the fill index has.
+- **Cost:** a query to each other shard for every 4,096 numbers that are saved before the copy, and a look-up in its fill index for each that it has heard of. A number whose original can't be known there is flagged.
+
 ## What is left
 
-A number that is used again before the copy is not noticed: while the recovery is open and every answer says `recovered`, or while the other shard has not yet
-answered after an upgrade. `aNumberThatIsUsedAgainDuringARecoveryIsNoticed` is expected to fail. These were weighed, and not built:
+A shard that is recovered from before a reshard, and so forks again, asks nobody until it has the sets. Its children have its lost fills among their own originals, and every one that is sent again would be flagged.
+Fingerprints can't part the two, as they are made of each shard's own ids. `aNumberThatIsUsedAgainAfterALostForkIsNoticed` is expected to fail.
+
+These were weighed, and not built:
 
 | Option | Why not |
 |---|---|
 | Copy at once | The other's set has the recovered shard's own lost numbers, so every lost fill would be refused |
 | Keep a shard's own numbers apart from those it has heard | Settled ranges mix the two, and are what keeps the set small |
 | Log each duplicate again | It tells only of fills that happen to be sent again, and costs every repeat |
-| Send the fill index, which has only the shard's own | A child's has its parent's too, which a parent that is recovered from before the fork has lost |
+| Flag every answer until the copy | The flag would end with the number still unnoticed, and would fall on every account at each new cluster's start and each reshard |

@@ -10,9 +10,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
 
 /** The runbook's steps for the loss of two sites, and of all three. */
 @Timeout(240)
@@ -53,7 +57,7 @@ class DisasterIT {
             cluster.kill("a1");
             cluster.kill("b1");
             lose(cluster, "a1", "b1");
-            recoverFromC(cluster);
+            recoverFromC(cluster, 1);
             assertThat(equity(cluster, "a")).isEqualTo(all);
             for (String site : List.of("a", "b", "c")) {
                 assertThat(cluster.json("get", "A", "--site", site)
@@ -73,7 +77,7 @@ class DisasterIT {
             cluster.close();
             lose(cluster, "a1", "b1", "c1");
             Files.move(backup, cluster.data("c1"));
-            recoverFromC(cluster);
+            recoverFromC(cluster, 1);
             assertThat(equity(cluster, "b")).isBetween(before, after + 1);
             assertThat(cluster.run("get", "LOST").err()).contains("being recovered");
             assertThat(cluster.run("get", "LOST", "--json").err()).contains("being recovered");
@@ -82,6 +86,68 @@ class DisasterIT {
             }
             assertThat(equity(cluster, "a")).isEqualTo(all);
         }
+    }
+
+    @Test
+    void aRecoveredShardFlagsAnotherShardsNumbersButNotItsOwnLostOnes() throws Exception {
+        try (UpCluster cluster = new UpCluster(scratch, 2)) {
+            cluster.up();
+            ClusterConfig config = ClusterFolder.open(cluster.path).config();
+            List<String> names = IntStream.range(0, 40).mapToObj(i -> "A" + i).toList();
+            String first = names.stream()
+                    .filter(name -> config.shardOf(name) == 1)
+                    .findFirst()
+                    .orElseThrow();
+            List<String> second =
+                    names.stream().filter(name -> config.shardOf(name) == 2).toList();
+            cluster.load("instruments", "instrument,kind,price,feed\nACME,stock,10,manual");
+            cluster.load("accounts", "account,cash\n" + String.join(",0\n", names) + ",0");
+            cluster.output("get", second.get(0), "--site", "c");
+            Path backup = scratch.resolve("backup");
+            cluster.output("backup", "c2", backup);
+            fill(cluster, second.get(0), 0, 10_000);
+            // Only the fill index has the oldest of these.
+            fill(cluster, first, 10_000, 290_000);
+            // Shard 1 would tell its numbers again unless it knew that they were heard.
+            awaitHeard(cluster, 290_000, first, second.get(3));
+            awaitHeard(cluster, 290_001, second.get(0), first);
+
+            for (String node : List.of("a2", "b2", "c2")) {
+                cluster.kill(node);
+            }
+            lose(cluster, "a2", "b2", "c2");
+            Files.move(backup, cluster.data("c2"));
+            cluster.down();
+            recoverFromC(cluster, 2);
+            fill(cluster, second.get(0), 0, 10_000);
+            fill(cluster, second.get(1), 10_000, 10_001);
+            fill(cluster, second.get(2), 289_999, 290_000);
+
+            for (String account : List.of(second.get(1), second.get(2))) {
+                Shell.await(
+                        "a flag on " + account,
+                        () -> cluster.run("get", account, "--json").toString().contains("booked_twice"));
+            }
+            assertThat(cluster.json("get", second.get(0)).toString()).doesNotContain("booked_twice");
+        }
+    }
+
+    /** The second account is flagged once its shard has heard the number, whether that was before its own use of it or after. */
+    private void awaitHeard(UpCluster cluster, int number, String saver, String other) throws Exception {
+        fill(cluster, saver, number, number + 1);
+        String csv = "source,sequence,account,instrument,quantity,price\nvenue,%d,%s,ACME,1,9".formatted(number, other);
+        cluster.run("load", "fills", Files.writeString(scratch.resolve("again.csv"), csv));
+        Shell.await(
+                "a flag on " + other,
+                () -> cluster.run("get", other, "--json").toString().contains("number " + number));
+    }
+
+    private static void fill(UpCluster cluster, String account, int from, int to) throws IOException {
+        cluster.load(
+                "fills",
+                IntStream.range(from, to)
+                        .mapToObj(number -> "venue,%d,%s,ACME,1,9".formatted(number, account))
+                        .collect(Collectors.joining("\n", "source,sequence,account,instrument,quantity,price\n", "")));
     }
 
     /** Each adds 1 to the account's equity. */
@@ -108,9 +174,9 @@ class DisasterIT {
         }
     }
 
-    private static void recoverFromC(UpCluster cluster) throws Exception {
+    private static void recoverFromC(UpCluster cluster, int shard) throws Exception {
         cluster.startUp();
-        for (String node : List.of("c1", "a1")) {
+        for (String node : List.of("c" + shard, "a" + shard)) {
             Shell.await(
                     "the attestation of " + node,
                     () -> cluster.run("attest", node, "--reason", "two sites are lost"),

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.ledger.identity.NumberSearch;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Outcome;
@@ -32,6 +33,7 @@ import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 
@@ -146,9 +148,6 @@ class NumberExchangeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Until its recovery is dismissed, a shard can't tell another's number from a lost one of its own",
-            withExceptions = AssertionError.class)
     void aNumberThatIsUsedAgainDuringARecoveryIsNoticed() {
         Rig backup = Rig.restored(2, rigs[2].snapshot().chunks, 1, 1);
         save(1, 5, "A");
@@ -160,6 +159,60 @@ class NumberExchangeTest {
         exchangeAll();
 
         assertThat(causes(2, "B")).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneFromBeforeVersion5WhicheverShardCopiesFirst(boolean otherCopiesFirst) {
+        rigs[1] = new Rig(1, 1, Version.V4);
+        rigs[1].apply(stock("X", 1), account("A", 0));
+        save(1, 5, "A");
+        rigs[1].apply(new Activation(Version.V5));
+        rigs[1].apply(SharedNumbers.none(1, SHARDS));
+        save(2, 5, "B");
+        save(2, 6, "A");
+        rigs[1].apply(new SettledRange("venue", 5, 6));
+        if (otherCopiesFirst) {
+            carry(1, 2);
+            restart(2);
+        }
+        carry(2, 1);
+
+        assertThat(causes(2, "B")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(2, "A")).isEmpty();
+    }
+
+    @Test
+    void aLostFillThatAChildHasFromItsParentFlagsNobody() {
+        save(2, 5, "A");
+        saveAfterALostFork();
+
+        assertThat(causes(1, "A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard that forks again in a recovery can't tell its child's own numbers from those that it lost",
+            withExceptions = AssertionError.class)
+    void aNumberThatIsUsedAgainAfterALostForkIsNoticed() {
+        save(2, 5, "B");
+        saveAfterALostFork();
+
+        assertThat(causes(1, "A")).isNotEmpty();
+    }
+
+    private void saveAfterALostFork() {
+        recover(1, rigs[1]);
+        rigs[1].apply(new Fork(
+                2,
+                1,
+                List.of(2),
+                IntStream.range(0, Slots.COUNT)
+                        .mapToObj(slot -> slot == Slots.of("B") ? 2 : 1)
+                        .toList()));
+        assertThat(save(1, 5, "A")).isEqualTo(SAVED);
+        restart(1);
+        carry(1, 2);
     }
 
     @Test
@@ -270,6 +323,7 @@ class NumberExchangeTest {
         long taken = 0;
         do {
             message = message(from, to, taken);
+            check(from, to, message);
             taken = rigs[to].apply(message).number();
         } while (message.isFull());
         OptionalInt recoveries = rigs[to].await(
@@ -278,6 +332,21 @@ class NumberExchangeTest {
             TakenNumbers page = page(from, next, recoveries.getAsInt());
             rigs[to].apply(page);
             next = page.next();
+        }
+    }
+
+    private void check(int from, int to, SharedNumbers message) {
+        boolean isUnchecked = rigs[from].await(
+                done -> rigs[from].ledger.withExchange(exchange -> done.accept(exchange.isUnchecked(to, message))));
+        if (isUnchecked) {
+            NumberSearch search = rigs[to].await(done -> rigs[to].ledger.withExchange(exchange ->
+                    done.accept(exchange.search(IntStream.range(0, message.numbers().length)
+                            .mapToObj(message::id)
+                            .toList()))));
+            SavedNumbers twice = search.finish(List.of());
+            if (!twice.numbers().isEmpty()) {
+                rigs[from].apply(twice);
+            }
         }
     }
 

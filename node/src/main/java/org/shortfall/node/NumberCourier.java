@@ -16,6 +16,7 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.protocol.Body;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.service.Query;
@@ -68,6 +69,9 @@ final class NumberCourier implements AutoCloseable {
 
         private long told;
 
+        /** How far that shard has answered about these numbers, so that a message which is sent again flags nobody anew. */
+        private long checked;
+
         /** The next page of that shard's set, while this one is copying it. */
         private Query.@Nullable NumbersFrom nextPage;
 
@@ -114,9 +118,31 @@ final class NumberCourier implements AutoCloseable {
             if (message.numbers().length == 0 && message.heard() <= told) {
                 return false;
             }
+            if (read(ledger, exchange -> exchange.isUnchecked(to, message))) {
+                check(message);
+            }
             taken = sender.send(to, message).get().number();
             told = Math.max(told, message.heard());
             return message.isFull() && taken > message.from();
+        }
+
+        /** Journals those of the numbers that the other shard has saved too. */
+        private void check(SharedNumbers message) throws InterruptedException, ExecutionException {
+            int rows = message.numbers().length;
+            for (int row = Math.clamp(checked - message.from(), 0, rows); row < rows; ) {
+                int end = Math.min(rows, row + SavedNumbers.MOST_NUMBERS);
+                Query.SavedAmong query = new Query.SavedAmong(
+                        IntStream.range(row, end).mapToObj(message::id).toList());
+                SavedNumbers twice = sender.client()
+                        .query(to, query, Consistency.CONFIRMED)
+                        .get()
+                        .value();
+                if (!twice.numbers().isEmpty()) {
+                    var _ = sender.send(shard, twice).get();
+                }
+                row = end;
+                checked = message.from() + end;
+            }
         }
 
         /** Copies a page of that shard's set, if this one wants it. Returns whether there are more. */

@@ -16,6 +16,7 @@ public sealed interface Body
                 Postings,
                 Records,
                 Restoration,
+                SavedNumbers,
                 SharedNumbers,
                 TakenNumbers,
                 WaitingAccounts,
@@ -48,6 +49,7 @@ public sealed interface Body
     int SHARED_NUMBERS = 51;
     int TAKEN_NUMBERS = 52;
     int WAITING_ACCOUNTS = 53;
+    int SAVED_NUMBERS = 54;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -156,6 +158,7 @@ public sealed interface Body
             case RESTORATION -> new Restoration(in.i64());
             case SHARED_NUMBERS -> SharedNumbers.read(in);
             case TAKEN_NUMBERS -> TakenNumbers.read(in);
+            case SAVED_NUMBERS -> SavedNumbers.read(in);
             case WAITING_ACCOUNTS -> WaitingAccounts.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);

@@ -3,6 +3,7 @@ package org.shortfall.protocol;
 import java.util.List;
 import java.util.stream.Stream;
 import org.shortfall.model.Limits;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.Slots;
 
 /**
@@ -32,6 +33,10 @@ public record SharedNumbers(
 
     public boolean isFull() {
         return numbers.length == MOST_ROWS || sources.size() == MOST_SOURCES;
+    }
+
+    public NumberedId id(int row) {
+        return new NumberedId(sources.get((int) rowSources[row]), numbers[row]);
     }
 
     @Override

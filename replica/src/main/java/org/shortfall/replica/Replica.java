@@ -259,6 +259,7 @@ public final class Replica {
                 report,
                 new Commands(sequencer, report, environment, agreed),
                 forks,
+                index,
                 stages,
                 environment::log);
         Comparer comparer = new Comparer(index, submissions, progress, stages.sequencer(), clock);

@@ -216,7 +216,9 @@ public final class Identities {
         return originals.reach;
     }
 
-    private @Nullable Original original(int source, long sequence) {
+    /** Null if only a fill index can tell. */
+    @Nullable
+    Original original(int source, long sequence) {
         return given != null ? given : originals.find(source, sequence);
     }
 

@@ -47,6 +47,7 @@ import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.TakenNumbers;
@@ -241,6 +242,7 @@ public final class ShardState {
             case Restoration restoration -> sections.recoveries.take(restoration);
             case SharedNumbers numbers -> verdicts.setNumber(sections.exchange.take(numbers));
             case WaitingAccounts list -> sections.lookAlikes.take(list);
+            case SavedNumbers numbers -> sections.exchange.take(numbers);
             case TakenNumbers numbers -> sections.exchange.take(numbers);
             case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);

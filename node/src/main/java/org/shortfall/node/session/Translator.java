@@ -22,6 +22,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.TakenNumbers;
@@ -144,7 +145,7 @@ final class Translator {
                         toCarry,
                         records.inputs().stream().map(holder::signed).toList());
             }
-            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, WaitingAccounts _ -> {}
+            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, SavedNumbers _, WaitingAccounts _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

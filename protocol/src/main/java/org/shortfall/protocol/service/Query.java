@@ -11,7 +11,9 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Movement;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.WaitingAccounts;
 
@@ -196,6 +198,13 @@ public sealed interface Query<R> {
 
     /** For another shard: a page of {@link TakenNumbers}, encoded. */
     record NumbersFrom(TakenNumbers.Cursor start, int recoveries) implements Command<byte[]> {}
+
+    /** For another shard: those of its numbers that this one has saved too. */
+    record SavedAmong(List<NumberedId> numbers) implements Command<SavedNumbers> {
+        public SavedAmong {
+            Limits.whole("the number of numbers", numbers.size(), 0, SavedNumbers.MOST_NUMBERS);
+        }
+    }
 
     /**
      * Whether a shard that this version of the slot table forks from this one is known not to have begun.

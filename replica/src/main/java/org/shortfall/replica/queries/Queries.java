@@ -20,6 +20,7 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.identity.NumberSearch;
 import org.shortfall.ledger.instruments.FrozenMarket;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
@@ -59,6 +60,7 @@ import org.shortfall.replica.Stages;
 import org.shortfall.replica.answers.Answers;
 import org.shortfall.replica.answers.ReadGates;
 import org.shortfall.replica.files.Forks;
+import org.shortfall.replica.index.FillIndex;
 import org.shortfall.replica.room.HeapRoom;
 
 /**
@@ -76,6 +78,7 @@ public final class Queries {
     private final StatusReport report;
     private final Commands commands;
     private final Forks forks;
+    private final FillIndex index;
     private final Stages stages;
     private final Consumer<String> log;
     private final HeapRoom heap;
@@ -96,6 +99,7 @@ public final class Queries {
             StatusReport report,
             Commands commands,
             Forks forks,
+            FillIndex index,
             Stages stages,
             Consumer<String> log) {
         this.log = log;
@@ -108,6 +112,7 @@ public final class Queries {
         this.report = report;
         this.commands = commands;
         this.forks = forks;
+        this.index = index;
         this.stages = stages;
     }
 
@@ -130,6 +135,8 @@ public final class Queries {
                         ledger.propagation().instrumentsAfter(after),
                         ledger.propagation().revokesAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
+            case Query.SavedAmong among ->
+                ledger.withExchange(exchange -> finishSearch(exchange.search(among.numbers()), call));
             case Query.NumbersFrom(TakenNumbers.Cursor start, int recoveries) ->
                 ledger.withExchange(exchange ->
                         call.fromApplyThread(TakenNumbers::encode).accept(exchange.page(start, recoveries)));
@@ -323,6 +330,14 @@ public final class Queries {
                 .toList());
     }
 
+    private void finishSearch(NumberSearch search, Call call) {
+        if (search.lookups().isEmpty()) {
+            call.finish(() -> search.finish(List.of()));
+        } else {
+            index.find(search.lookups(), Reply.of(call.then(search::finish), call::fail));
+        }
+    }
+
     private void start(Query<?> query, ReadGates.Opening opening, Reply<Object> reply) {
         Reply<Object> fromParent = reply.after(result -> reply.succeed(
                 result,
@@ -467,6 +482,11 @@ public final class Queries {
             } else {
                 send.accept(readAt);
             }
+        }
+
+        void fail(Failure failure) {
+            reply.fail(failure);
+            onEnded.run();
         }
 
         void finish(Supplier<Object> work) {

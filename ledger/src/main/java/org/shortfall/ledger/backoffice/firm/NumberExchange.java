@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.identity.NumberLog;
+import org.shortfall.ledger.identity.NumberSearch;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
@@ -21,6 +22,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Fork;
+import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 
@@ -32,11 +34,14 @@ import org.shortfall.protocol.TakenNumbers;
  *
  * <p>No message has the numbers from before version 5, or those that a shard had heard and then lost. So it copies each other's whole
  * set when it first knows of that shard, and again after a recovery. Those sets have its own lost numbers too, so it waits until the
- * recovery is dismissed, by when they have been sent again.
+ * recovery is dismissed, by when they have been sent again. What it saves before it has a shard's set, it puts to that shard as a
+ * question, which the other answers from its originals.
  */
 public final class NumberExchange implements Section {
     /** A shard that knows of no other keeps enough for the moment before its node tells it. */
     private static final int ROWS_KEPT_ALONE = 1 << 16;
+
+    private static final long NOT_COPIED = Long.MAX_VALUE;
 
     /** What this shard knows of one other. */
     private static final class Peer {
@@ -46,8 +51,15 @@ public final class NumberExchange implements Section {
         /** How far the other has heard this shard's. */
         long heard;
 
-        /** Whether this shard has copied the other's whole set. */
-        boolean isCopied;
+        /** How far this shard had counted its own numbers when it had copied the other's whole set. */
+        long copiedAt = NOT_COPIED;
+
+        /** Whether the other may have this shard's lost fills among its own originals, from a fork that was lost too. */
+        boolean mayHaveLostPast;
+
+        boolean isCopied() {
+            return copiedAt != NOT_COPIED;
+        }
     }
 
     private final Sections state;
@@ -87,7 +99,7 @@ public final class NumberExchange implements Section {
         for (int row = Math.clamp(sender.taken - message.from(), 0, numbers.length); row < numbers.length; row++) {
             int source = (int) message.rowSources()[row];
             if (!state.identities.takeForAnother(sources[source], numbers[row])) {
-                takenBefore.add(new NumberedId(message.sources().get(source), numbers[row]));
+                takenBefore.add(message.id(row));
             }
             sender.taken = message.from() + row + 1;
         }
@@ -102,7 +114,7 @@ public final class NumberExchange implements Section {
 
     /** What to ask that shard for its first page with, or nothing if this one should not copy its set now. */
     public OptionalInt wantsSetOf(int other) {
-        return other == shard || other > peers.size() || peers.get(other - 1).isCopied || state.recoveries.isOpen()
+        return other == shard || other > peers.size() || peers.get(other - 1).isCopied() || state.recoveries.isOpen()
                 ? OptionalInt.empty()
                 : OptionalInt.of(state.recoveries.ids().size());
     }
@@ -141,7 +153,26 @@ public final class NumberExchange implements Section {
                 }
             }
         }
-        peers.get(page.shard() - 1).isCopied = page.next() == null;
+        if (page.next() == null) {
+            peers.get(page.shard() - 1).copiedAt = log.end();
+        }
+    }
+
+    /** Whether the receiver must first be asked if it has saved any of these, since this shard did so without its set. */
+    public boolean isUnchecked(int receiver, SharedNumbers message) {
+        return message.numbers().length > 0
+                && message.from() < peers.get(receiver - 1).copiedAt
+                && !peers.get(receiver - 1).mayHaveLostPast;
+    }
+
+    /** This shard's side of that question. It changes nothing. */
+    public NumberSearch search(List<NumberedId> numbers) {
+        return new NumberSearch(numbers, state.identities, state.names.sources());
+    }
+
+    /** The answer. It comes before the message is sent, so the log still has those numbers. */
+    public void take(SavedNumbers answer) {
+        flagOwn(new HashSet<>(answer.numbers()), 0);
     }
 
     /** A number may also have been taken by a third shard, or by a settled range. */
@@ -149,13 +180,16 @@ public final class NumberExchange implements Section {
         long before = state.progress.position();
         var _ = log.forEachFrom(from, (_, source, number, account) -> {
             NumberedId id = new NumberedId(state.names.sources().name(source), number);
-            if (numbers.contains(id) && state.ownership.owns(account)) {
+            if (!numbers.contains(id) || !state.ownership.owns(account)) {
+                return true;
+            }
+            StoredReason reason = StoredReason.of(Reason.Cause.BOOKED_TWICE).withInput(id);
+            if (!state.doubts.onAccounts.knows(account, reason.cause(), reason.input())) {
                 // An answer changes, so it needs a new tag.
                 if (state.progress.position() == before) {
                     state.progress.nextInput();
                 }
-                state.doubts.raise(
-                        account, StoredReason.of(Reason.Cause.BOOKED_TWICE).withInput(id));
+                state.doubts.raise(account, reason);
             }
             return true;
         });
@@ -203,6 +237,7 @@ public final class NumberExchange implements Section {
                         kin.taken = state.recoveries.isOpen() ? 0 : log.end();
                         kin.heard = log.end();
                     });
+            peers.forEach(peer -> peer.mayHaveLostPast = state.recoveries.isOpen());
             dropWhatAllHaveHeard();
         }
     }
@@ -210,7 +245,10 @@ public final class NumberExchange implements Section {
     /** Other shards may have heard numbers that were lost, so the count goes on from beyond any that it can have reached. */
     void onRecovery() {
         log.skipTo(state.progress.entryTimeNs());
-        peers.forEach(peer -> peer.isCopied = false);
+        for (Peer peer : peers) {
+            peer.mayHaveLostPast &= !peer.isCopied();
+            peer.copiedAt = NOT_COPIED;
+        }
     }
 
     private void dropWhatAllHaveHeard() {
@@ -231,10 +269,12 @@ public final class NumberExchange implements Section {
     @Override
     public Items freeze() {
         List<long[]> frozen = peers.stream()
-                .map(peer -> new long[] {peer.taken, peer.heard, peer.isCopied ? 1 : 0})
+                .map(peer -> new long[] {peer.taken, peer.heard, peer.copiedAt, peer.mayHaveLostPast ? 1 : 0})
                 .toList();
         return Items.of(
-                frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]).varint(peer[2]));
+                frozen,
+                (peer, out) ->
+                        out.varint(peer[0]).varint(peer[1]).varint(peer[2]).varint(peer[3]));
     }
 
     @Override
@@ -242,6 +282,7 @@ public final class NumberExchange implements Section {
         knowOf(peers.size() + 1);
         peers.getLast().taken = item.varint();
         peers.getLast().heard = item.varint();
-        peers.getLast().isCopied = item.varint() == 1;
+        peers.getLast().copiedAt = item.varint();
+        peers.getLast().mayHaveLostPast = item.varint() == 1;
     }
 }
