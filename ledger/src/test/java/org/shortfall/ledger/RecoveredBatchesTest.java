@@ -2,8 +2,10 @@ package org.shortfall.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Restoration;
 
 /** The deciding shard loses a batch that the other has taken, and decides anew. Times are in seconds. */
@@ -23,15 +25,39 @@ class RecoveredBatchesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A recovery from before another that was made on a fast clock uses its batches' numbers again",
-            withExceptions = AssertionError.class)
     void andThoughALostRecoverysClockWasFast() {
         lost.first.rig.apply(new Restoration(NOW + DAY));
         lost.decide(NOW + DAY, Rows.terms("X long_rate=0.4"));
         lost.carry();
 
         assertTakenAfterRecovery();
+    }
+
+    @Test
+    void noReceiptThenClearsABatchThatWasNotTakenAndNoneIsTakenTwice() {
+        for (ShardPair history : List.of(lost, recovered)) {
+            history.decide(NOW, Rows.terms("X long_rate=0.3"));
+        }
+        lost.first.rig.apply(new Restoration(NOW + DAY));
+        lost.decide(NOW + DAY, Rows.terms("X long_rate=0.4"));
+        lost.carry();
+        recovered.first.rig.apply(new Restoration(NOW + 60));
+        recovered.decide(NOW + 70, Rows.terms("X long_rate=0.6"));
+        recovered.decide(NOW + 80, Rows.terms("X long_rate=0.7"));
+        List<Carried> outbox =
+                recovered.first.rig.ledger.propagation().toSend(0).toList();
+        Rig other = lost.second.rig;
+
+        assertThat(other.apply(outbox.get(0)).number()).isEqualTo(outbox.get(0).number());
+        assertThat(other.apply(outbox.get(2)).number()).isLessThan(outbox.get(1).number());
+        outbox.forEach(batch -> assertThat(other.apply(batch).number()).isEqualTo(batch.number()));
+        assertThat(lost.second.listing("X").terms())
+                .isEqualTo(recovered.first.listing("X").terms());
+
+        Rig restarted = Rig.restored(1, other.snapshot().chunks, 1, 1);
+        outbox.forEach(batch -> assertThat(restarted.apply(batch).outcomes()).containsOnly(Outcome.DUPLICATE));
+        assertThat(restarted.apply(outbox.get(1)).number())
+                .isEqualTo(outbox.get(2).number());
     }
 
     private void assertTakenAfterRecovery() {

@@ -225,7 +225,7 @@ public final class RecordsApplier {
         } else {
             judgeEach(batch, _ -> Verdict.DUPLICATE, verdicts);
         }
-        verdicts.setNumber(state.propagation.taken(batch.origin()));
+        verdicts.setNumber(state.propagation.receiptFor(batch));
     }
 
     /** Every shard takes a firm-wide input after the actions whose time had come when it was decided. */

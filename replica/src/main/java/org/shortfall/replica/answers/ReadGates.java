@@ -109,11 +109,13 @@ public final class ReadGates {
             return;
         }
         long position = ledger.applied().position();
-        long taken = ledger.propagation().taken(FirmOrder.DECIDING_SHARD);
         for (int left = waiting.size(); left > 0; left--) {
             Waiter waiter = waiting.remove();
             boolean carried = waiter.gate.mode() == Gate.Mode.CARRIED;
-            if (waiter.index <= appliedIndex && waiter.gate.position() <= (carried ? taken : position)) {
+            boolean isReached = carried
+                    ? ledger.propagation().has(FirmOrder.DECIDING_SHARD, waiter.gate.position())
+                    : waiter.gate.position() <= position;
+            if (waiter.index <= appliedIndex && isReached) {
                 waiter.reply.succeed(new Opening(ledger, carried ? position : waiter.gate.position(), false));
             } else {
                 waiting.add(waiter);

@@ -142,7 +142,7 @@ public final class Ownership implements Section {
         if (fork.parent() != shard) {
             unbegun = List.of();
             origin = new Origin(fork.parent(), state.progress.position(), state.progress.timeNs());
-            state.propagation.forkFrom(fork.parent());
+            state.propagation.forkFrom(fork.parent(), state.recoveries.ids());
             state.splitAgreement.forkFrom(fork.parent());
         }
         state.exchange.onFork(fork);

@@ -3,10 +3,13 @@ package org.shortfall.ledger.backoffice.firm;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,9 +42,15 @@ public final class Propagation implements Section {
     private static final int ACCEPTED = 0;
     private static final int TAKEN = 1;
     private static final int BATCH = 2;
+    private static final int HEARD = 3;
+
+    /** A recovery of another shard, after which this one has taken a batch. */
+    private record Heard(int origin, long recovery) {}
 
     private final ConcurrentNavigableMap<Long, Carried> outbox = new ConcurrentSkipListMap<>();
     private final Map<Integer, Long> takenByOrigin = new ConcurrentSkipListMap<>();
+    private final Set<Heard> heard =
+            new ConcurrentSkipListSet<>(Comparator.comparingInt(Heard::origin).thenComparingLong(Heard::recovery));
     private volatile long accepted;
     private volatile int undeliveredInputs;
     private @Nullable Carried taking;
@@ -57,6 +66,25 @@ public final class Propagation implements Section {
     /** The number of the last batch that this shard has taken from another. */
     public long taken(int origin) {
         return takenByOrigin.getOrDefault(origin, 0L);
+    }
+
+    /**
+     * Whether this shard has taken that batch. A higher number alone does not say so: it may be from a history that was lost, and whose
+     * recovery had a fast clock.
+     */
+    public boolean has(int origin, long batch) {
+        long recovery = Recoveries.before(batch);
+        // A recovery is noted last, so another thread that finds it also finds the number that came with it.
+        return (recovery == 0 || heard.contains(new Heard(origin, recovery))) && batch <= taken(origin);
+    }
+
+    /** How far the origin may count its outbox as taken. A number from after another recovery may not be one of its own. */
+    public long receiptFor(Carried batch) {
+        long taken = taken(batch.origin());
+        if (taken < batch.number() || Recoveries.before(taken) == Recoveries.before(batch.number())) {
+            return taken;
+        }
+        return has(batch.origin(), batch.number()) ? batch.number() : 0;
     }
 
     /** The undelivered batches that follow this number, in order. */
@@ -142,14 +170,15 @@ public final class Propagation implements Section {
     }
 
     /** This shard starts from the state of another, and so has taken all that the other had accepted. */
-    void forkFrom(int parent) {
+    void forkFrom(int parent, List<Long> recoveries) {
+        recoveries.forEach(recovery -> heard.add(new Heard(parent, recovery)));
         takenByOrigin.put(parent, accepted);
         delivered(accepted);
         accepted = 0;
     }
 
     public boolean isNext(Carried batch) {
-        return batch.after() <= taken(batch.origin()) && taken(batch.origin()) < batch.number();
+        return has(batch.origin(), batch.after()) && !has(batch.origin(), batch.number());
     }
 
     public void take(Carried batch, Runnable apply) {
@@ -158,6 +187,10 @@ public final class Propagation implements Section {
         apply.run();
         taking = null;
         takenByOrigin.put(batch.origin(), batch.number());
+        long recovery = Recoveries.before(batch.number());
+        if (recovery != 0) {
+            heard.add(new Heard(batch.origin(), recovery));
+        }
     }
 
     @Override
@@ -169,6 +202,7 @@ public final class Propagation implements Section {
         }
         takenByOrigin.forEach((origin, number) ->
                 items.add(out -> out.u8(TAKEN).varint(origin).varint(number)));
+        heard.forEach(each -> items.add(out -> out.u8(HEARD).varint(each.origin).varint(each.recovery)));
         outbox.values().forEach(batch -> items.add(out -> batch.writeTo(out.u8(BATCH))));
         return Items.of(items, Consumer::accept);
     }
@@ -178,6 +212,7 @@ public final class Propagation implements Section {
         switch (item.u8()) {
             case ACCEPTED -> accepted = item.varint();
             case TAKEN -> takenByOrigin.put((int) item.varint(), item.varint());
+            case HEARD -> heard.add(new Heard((int) item.varint(), item.varint()));
             default -> keep((Carried) Body.read(item));
         }
     }

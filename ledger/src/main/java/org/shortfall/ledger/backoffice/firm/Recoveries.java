@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.firm;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -60,9 +61,14 @@ public final class Recoveries implements Section {
         return all.isEmpty() ? 0 : all.getLast().id() * EPOCHS_A_SECOND;
     }
 
-    /** Later than any firm-wide batch of a history that was lost, however fast its clocks were. */
+    /** Later than any firm-wide batch of a history that was lost, unless that had a recovery on a fast clock. See {@link Propagation#has}. */
     long leastBatch() {
         return all.isEmpty() ? 0 : all.getLast().id() * BATCHES_A_SECOND;
+    }
+
+    /** The id of the last recovery before the batch with this number, or zero. */
+    static long before(long batch) {
+        return batch > TimeUnit.NANOSECONDS.toMicros(Long.MAX_VALUE) ? batch / BATCHES_A_SECOND : 0;
     }
 
     /** Whether inputs that were lost may still be missing. */
