@@ -8,3 +8,4 @@
 - **Cost:** An era has a million terms, where it had 67 million. If they are used up, the shard is marked as after a recovery, and loses nothing. A time from 2101 on counts as unknown.
 - **Nearly missed:** Such a term has 19 digits, and a snapshot's name allowed 18. `SnapshotsTest` now has one.
 - **Left:** One such pair of recoveries in 2,048 draws the same bits. Nothing but chance can part them, as both start from the same disks and clocks, and a term has no more bits to give.
+  A longer id beside the term would change the journal, the snapshots and every vote, and was not tried. `RecoveryTest.norOfASecondThatAlsoDrawsTheSameBits` makes both draw the same, and is expected to fail.

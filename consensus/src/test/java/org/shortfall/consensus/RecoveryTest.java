@@ -5,10 +5,12 @@ import static org.shortfall.consensus.SimCluster.A;
 import static org.shortfall.consensus.SimCluster.B;
 import static org.shortfall.consensus.SimCluster.C;
 
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B are lost with entries that C lacks. The shard is recovered from C, and a copy of a lost disk comes back. */
 class RecoveryTest {
@@ -71,6 +73,30 @@ class RecoveryTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void norOfASecondOnAClockThatShowsTheSameSecond(int seed) {
         cluster = new SimCluster(seed);
+        SimDisk backup = recoverTwice(NOW_S, NOW_S);
+        save(300);
+        long saved = cluster.node(C).appliedIndex;
+        cluster.restartWith(A, backup);
+        requireOneState(saved);
+        assertThat(cluster.disks[A]).isNotSameAs(backup);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two recoveries in one second that draw the same 11 bits share an era",
+            withExceptions = AssertionError.class)
+    void norOfASecondThatAlsoDrawsTheSameBits() {
+        cluster.luck = own -> new RandomGenerator() {
+            @Override
+            public long nextLong() {
+                return own.nextLong();
+            }
+
+            @Override
+            public long nextLong(long bound) {
+                return bound == 1 << 11 ? 0 : own.nextLong(bound);
+            }
+        };
         SimDisk backup = recoverTwice(NOW_S, NOW_S);
         save(300);
         long saved = cluster.node(C).appliedIndex;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,6 +28,9 @@ final class SimCluster {
     IntFunction<Settings> settings = id -> Settings.of(id, PRIORITIES);
     /** Null unless the shard is a forked one. */
     SimParent parent;
+
+    /** What each node draws from, given its own generator. */
+    UnaryOperator<RandomGenerator> luck = UnaryOperator.identity();
 
     long fsyncNs = MS;
     long entriesPerSnapshot = Long.MAX_VALUE;

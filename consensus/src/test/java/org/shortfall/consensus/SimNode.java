@@ -62,7 +62,13 @@ final class SimNode implements Host {
         if (!disk.snapshots.isEmpty()) {
             load(disk.snapshots.lastEntry().getValue());
         }
-        sequencer = new Sequencer(cluster.settings.apply(id), disk.found, disk.read(), random.split(), this, clockNs());
+        sequencer = new Sequencer(
+                cluster.settings.apply(id),
+                disk.found,
+                disk.read(),
+                cluster.luck.apply(random.split()),
+                this,
+                clockNs());
         later(0, () -> {});
         if (cluster.parent != null) {
             review(new Founding(sequencer, task -> later(0, task), clockNs()));
