@@ -366,6 +366,7 @@ public final class Replica {
         if (heartbeatDue) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.applyThread().execute(stream::heartbeat);
+            progress.setHungRead(folder.hasHungRead());
             taker.review(room.wantsEarlySnapshots());
             disputes.review(nowNs, sequencer::mayRestart).ifPresent(this::replayUpTo);
         }

@@ -35,6 +35,7 @@ public final class ReplicaState {
     private volatile boolean retired;
     private volatile boolean leftOut;
     private volatile boolean stuck;
+    private volatile boolean hungRead;
     private volatile boolean paused;
     private volatile boolean mayLackForkFiles;
     private volatile boolean awaitsOtherShards;
@@ -109,7 +110,7 @@ public final class ReplicaState {
     }
 
     public boolean isServing(long nowNs) {
-        return warm && !retired && !leftOut && !awaitsOtherShards && isCurrent(nowNs);
+        return warm && !retired && !leftOut && !hungRead && !awaitsOtherShards && isCurrent(nowNs);
     }
 
     /** See {@link WarmUp}. */
@@ -174,6 +175,15 @@ public final class ReplicaState {
 
     public void setStuck(boolean isStuck) {
         stuck = isStuck;
+    }
+
+    /** Whether a read of its files hangs. Whatever shares that thread waits too, such as searches of its index or a peer's snapshot. */
+    public boolean hasHungRead() {
+        return hungRead;
+    }
+
+    void setHungRead(boolean hangs) {
+        hungRead = hangs;
     }
 
     /** Whether it has stepped aside, as its heap alone is full. */

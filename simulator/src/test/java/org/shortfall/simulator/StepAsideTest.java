@@ -6,6 +6,7 @@ import static org.shortfall.simulator.TextIdentitiesTest.files;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,42 @@ class StepAsideTest {
             assertThat(s.a.leads()).isFalse();
             assertThat(s.simulation.status(s.a).explanation()).contains("its ledger has stopped");
             s.expectAcknowledgements();
+        });
+    }
+
+    @Test
+    void soDoesOneWhoseReadHangsOnAnotherThreadUntilItEnds() {
+        play(s -> {
+            s.clientsUse(s.b, s.c);
+            s.a.disk.setLongestRead(Duration.ofSeconds(9));
+            s.run(2000);
+            assertThat(s.a.leads()).isTrue();
+
+            s.a.disk.setLongestRead(Duration.ofSeconds(10));
+            s.run(2000);
+            assertThat(s.a.leads()).isFalse();
+            assertThat(s.a.isServing()).isFalse();
+            assertThat(s.simulation.status(s.a).explanation()).contains("a read of its data folder hangs");
+            s.expectAcknowledgements();
+
+            s.a.disk.setLongestRead(Duration.ZERO);
+            s.simulation.await("it to serve", s.a::isServing);
+        });
+    }
+
+    @Test
+    void aShardWhoseReadsAllHangStillElectsALeaderAndSaves() {
+        play(s -> {
+            s.clientsUse(s.b, s.c);
+            s.simulation.machines.forEach(machine -> machine.disk.setLongestRead(Duration.ofSeconds(10)));
+            s.run(500);
+            s.a.kill();
+            s.simulation.await("a leader", () -> s.b.leads() || s.c.leads());
+            Venue venue = new Venue(1, s.b, s.simulation.timeline).send(1000, 500);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 1000);
+
+            s.simulation.machines.forEach(machine -> machine.disk.setLongestRead(Duration.ZERO));
+            s.a.start();
         });
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -12,6 +13,8 @@ import org.shortfall.storage.identities.SegmentFile;
  * the snapshots, {@link #trim()} and the journal's background work to one other.
  */
 public final class DataFolder implements AutoCloseable {
+    private static final Duration READ_HANGS_AFTER = Duration.ofSeconds(10);
+
     static final String FILL_INDEX = "fill-index";
 
     private final Disk disk;
@@ -104,6 +107,11 @@ public final class DataFolder implements AutoCloseable {
     /** Whether it is a copy from a release whose recoveries left no trace, and has not been repaired since. */
     public boolean isUntraced() {
         return BackupMarker.isUntraced(disk);
+    }
+
+    /** Whether a read has been under way for far longer than a sound disk takes, however busy. Any thread may ask. */
+    public boolean hasHungRead() {
+        return disk.longestRead().compareTo(READ_HANGS_AFTER) >= 0;
     }
 
     /** Call when a start finds the folder sound. */

@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -41,6 +42,11 @@ public interface Disk {
     /** Whether no process has ever locked it. */
     default boolean isKnownToBeUnused() {
         return false;
+    }
+
+    /** How long the slowest read that is under way here, or in a subfolder, has taken so far. It never blocks. */
+    default Duration longestRead() {
+        return Duration.ZERO;
     }
 
     /** A claim on a folder. It also ends with the process. */

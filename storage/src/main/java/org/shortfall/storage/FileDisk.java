@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -35,7 +37,11 @@ public final class FileDisk implements Disk {
     private final Path folder;
     private final boolean writable;
 
-    private FileDisk(Path folder, boolean writable) {
+    /** When each thread that is reading began to. Subfolders share it. */
+    private final Map<Thread, Long> readingSinceNs;
+
+    private FileDisk(Path folder, boolean writable, Map<Thread, Long> readingSinceNs) {
+        this.readingSinceNs = readingSinceNs;
         this.folder = folder;
         this.writable = writable;
     }
@@ -43,7 +49,7 @@ public final class FileDisk implements Disk {
     /** Opens a folder. One that is missing is created, for its owner alone. */
     public static FileDisk open(Path folder) {
         createDurably(folder.toAbsolutePath());
-        return new FileDisk(folder, true);
+        return new FileDisk(folder, true, new ConcurrentHashMap<>());
     }
 
     /** Opens a folder, which a running node may be using, without changing anything in it. */
@@ -51,7 +57,7 @@ public final class FileDisk implements Disk {
         if (!Files.isDirectory(folder)) {
             throw new StorageException("There is no folder " + folder);
         }
-        return new FileDisk(folder, false);
+        return new FileDisk(folder, false, new ConcurrentHashMap<>());
     }
 
     @Override
@@ -107,7 +113,16 @@ public final class FileDisk implements Disk {
 
     @Override
     public Disk subfolder(String name) {
-        return writable ? open(folder.resolve(name)) : readOnly(folder.resolve(name));
+        FileDisk opened = writable ? open(folder.resolve(name)) : readOnly(folder.resolve(name));
+        return new FileDisk(opened.folder, writable, readingSinceNs);
+    }
+
+    @Override
+    public Duration longestRead() {
+        long nowNs = System.nanoTime();
+        return Duration.ofNanos(readingSinceNs.values().stream()
+                .mapToLong(sinceNs -> nowNs - sinceNs)
+                .reduce(0, Math::max));
     }
 
     @Override
@@ -175,8 +190,8 @@ public final class FileDisk implements Disk {
         });
     }
 
-    private static RealFile openFile(Path file, OpenOption... options) {
-        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)));
+    private RealFile openFile(Path file, OpenOption... options) {
+        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)), readingSinceNs);
     }
 
     private static void run(String verb, Path path, IoAction action) {
@@ -206,7 +221,7 @@ public final class FileDisk implements Disk {
         void run() throws IOException;
     }
 
-    private record RealFile(Path path, FileChannel channel) implements DiskFile {
+    private record RealFile(Path path, FileChannel channel, Map<Thread, Long> readingSinceNs) implements DiskFile {
         @Override
         public long size() {
             return call("measure", path, channel::size);
@@ -214,7 +229,12 @@ public final class FileDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) {
-            run("read", path, () -> BadSectors.read(channel::read, this::size, offset, into));
+            readingSinceNs.put(Thread.currentThread(), System.nanoTime());
+            try {
+                run("read", path, () -> BadSectors.read(channel::read, this::size, offset, into));
+            } finally {
+                readingSinceNs.remove(Thread.currentThread());
+            }
         }
 
         @Override

@@ -1,6 +1,7 @@
 package org.shortfall.storage;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class SimulatedDisk implements Disk {
     private boolean failNextSync;
     private boolean locked;
     private int process;
+    private Duration longestRead = Duration.ZERO;
 
     /** Only a sync of the folder in which it was made makes a change durable. A subfolder is a prefix of names. */
     private record Change(String folder, Consumer<Map<String, SimulatedFile>> effect) {}
@@ -29,6 +31,16 @@ public final class SimulatedDisk implements Disk {
 
     public SimulatedDisk(long seed) {
         this.random = new Random(seed);
+    }
+
+    /** It only says so: the caller holds up the thread. */
+    public void setLongestRead(Duration duration) {
+        longestRead = duration;
+    }
+
+    @Override
+    public Duration longestRead() {
+        return longestRead;
     }
 
     /** How many creates, writes, syncs, renames and deletes there have been. */

@@ -137,7 +137,7 @@ public final class Applier {
         }
         boolean isStuck = current != null && current.prepared && nowNs - movedAtNs >= STUCK_AFTER_NS;
         progress.setStuck(isStuck);
-        sequencer.setStuck(isStuck);
+        sequencer.setStuck(isStuck || progress.hasHungRead());
         if (current == null) {
             return;
         }

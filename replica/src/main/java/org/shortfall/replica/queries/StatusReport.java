@@ -113,6 +113,8 @@ public final class StatusReport {
             return "its heap is full and its peers' are not, so it has stepped aside: give it a larger one";
         } else if (progress.isStuck()) {
             return "its ledger has stopped, at a slow input or at a disk that does not answer";
+        } else if (progress.hasHungRead()) {
+            return "a read of its data folder hangs, so it has stepped aside: check its disk";
         } else if (waitingFor != null) {
             return "waiting for " + waitingFor;
         } else if (!progress.hasOwnAccounts()) {
