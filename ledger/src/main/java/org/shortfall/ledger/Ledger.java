@@ -301,6 +301,11 @@ public final class Ledger {
                 false)));
     }
 
+    /** See {@link NumberExchange#keepsBacklogFor}. */
+    public boolean keepsNumbersFor(int shard) {
+        return state.sections.exchange.keepsBacklogFor(shard);
+    }
+
     /** Lends the exchange on the apply thread, to be read. */
     public void withExchange(Consumer<NumberExchange> reader) {
         applyThread.execute(() -> reader.accept(state.sections.exchange));

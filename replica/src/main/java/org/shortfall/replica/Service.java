@@ -101,7 +101,7 @@ record Service(
                     "this node is catching up, or is cut off from a majority, and takes no inputs"));
             return;
         }
-        Failure refusal = room.refusalOf(body, ledger.names());
+        Failure refusal = room.refusalOf(body, ledger);
         if (refusal != null) {
             reply.fail(refusal);
             return;

@@ -13,6 +13,9 @@ import org.shortfall.protocol.ByteWriter;
 public final class NumberLog implements Section {
     private static final int PAGE_ROWS = 4096;
 
+    /** About a megabyte, and far more than is on its way between shards that keep up. */
+    private static final int BACKLOG_PAGES = 64;
+
     public interface Visitor {
         /** Returns whether to go on. */
         boolean visit(long ordinal, int source, long number, int account);
@@ -45,9 +48,23 @@ public final class NumberLog implements Section {
     private long lastNumber;
     private long start;
     private long mostRows;
+    private volatile long backlogFrom = -1;
 
     public long end() {
         return end;
+    }
+
+    /** Whether it keeps a backlog of rows from this ordinal on. Any thread may ask. */
+    public boolean hasBacklogFrom(long ordinal) {
+        return ordinal <= backlogFrom;
+    }
+
+    private void noteBacklog() {
+        backlogFrom = full.reversed().stream()
+                .skip(BACKLOG_PAGES - 1)
+                .mapToLong(Page::first)
+                .findFirst()
+                .orElse(-1);
     }
 
     /** From now on it drops its oldest rows past about so many. It takes none while that is zero. The caller restores it. */
@@ -91,6 +108,7 @@ public final class NumberLog implements Section {
         while (!full.isEmpty() && full.getFirst().end <= start) {
             full.removeFirst();
         }
+        noteBacklog();
     }
 
     /** Oldest first. Returns whether the visitor saw them all. */
@@ -104,6 +122,7 @@ public final class NumberLog implements Section {
     private void seal() {
         if (end > openFirst) {
             full.add(openPage());
+            noteBacklog();
         }
         open.clear();
         openFirst = end;

@@ -11,12 +11,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Input;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.NameIds;
 
@@ -78,12 +80,17 @@ public final class ShardRoom {
     }
 
     /** Null if the body may enter the journal. Safe on any thread. */
-    public @Nullable Failure refusalOf(Body body, NameTables known) {
+    public @Nullable Failure refusalOf(Body body, Ledger ledger) {
+        NameTables known = ledger.names();
         Failure lackOfRoom = refusal;
         // Shard 1 has accepted a carried batch, and all later ones wait behind it, also those that would free room.
         boolean isOwed = body instanceof Carried && takesSplits;
+        // A shard says how far it has heard only after all its own numbers, so they must pass for the backlog to go.
+        boolean freesRoom =
+                body instanceof SharedNumbers shared && takesSplits && ledger.keepsNumbersFor(shared.shard());
         if (lackOfRoom != null
                 && !isOwed
+                && !freesRoom
                 && (!Essentials.include(body, (space, name) -> known.of(space).id(name))
                         || (!takesSplits && Essentials.convertHoldings(body)))) {
             return lackOfRoom;

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Postings;
@@ -100,7 +102,11 @@ class ShardRoomTest {
 
     @BeforeEach
     void openAShard() {
-        ledger.apply(ByteBuffer.wrap(records(Instrument.stock("ACME", 1), FILL).encode()));
+        apply(records(Instrument.stock("ACME", 1), FILL));
+    }
+
+    private void apply(Body body) {
+        ledger.apply(ByteBuffer.wrap(body.encode()));
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
@@ -173,18 +179,46 @@ class ShardRoomTest {
     }
 
     @Test
+    void butItDoesFromAShardForWhichItKeepsABacklogUntilThatIsHeard() {
+        apply(new Activation(Version.V5));
+        apply(SharedNumbers.none(1, 3));
+        apply(records(new Account("A", Method.RULES, BigDecimal.ZERO)));
+        int count = 70 * 4096;
+        for (int from = 0; from < count; from += Records.MAX_INPUTS) {
+            apply(new Records(
+                    2 + from,
+                    IntStream.range(from, from + Records.MAX_INPUTS)
+                            .<Input>mapToObj(n -> new Fill("many", n, "A", "", "ACME", 1, 1, 1))
+                            .toList()));
+        }
+        Body second = new SharedNumbers(2, 3, count, 0, List.of("other"), new long[1], new long[] {1});
+        Body third = new SharedNumbers(3, 3, 0, 0, List.of("other"), new long[1], new long[] {2});
+        members.forEach(member -> member.liveBytes = 3100 * MIB);
+        review(members);
+        assertThat(refusal(members.getFirst(), second)).isNull();
+
+        apply(second);
+        assertThat(refusal(members.getFirst(), second)).isNotNull();
+        assertThat(refusal(members.getFirst(), third)).isNull();
+
+        members.forEach(member -> member.liveBytes = 3800 * MIB);
+        review(members);
+        assertThat(refusal(members.getFirst(), third)).isNotNull();
+    }
+
+    @Test
     void splitsAreTakenUntilMostOfTheReserveIsGone() {
         Body split = records(new Split("actions", 1, "ACME", 2, 1, 1, 1));
         members.get(1).liveBytes = 3600 * MIB;
         members.get(2).liveBytes = 3600 * MIB;
         review(members);
-        assertThat(members.getFirst().room.refusalOf(split, ledger.names())).isNull();
+        assertThat(members.getFirst().room.refusalOf(split, ledger)).isNull();
 
         members.get(2).liveBytes = 3800 * MIB;
         review(members);
         assertThat(members).allSatisfy(member -> {
             assertThat(refusal(member, split).message()).contains("full at c1", "no more splits");
-            assertThat(member.room.refusalOf(records(new Tick("ACME", 1, 1)), ledger.names()))
+            assertThat(member.room.refusalOf(records(new Tick("ACME", 1, 1)), ledger))
                     .isNull();
         });
     }
@@ -339,7 +373,7 @@ class ShardRoomTest {
     }
 
     private @Nullable Failure refusal(Member member, Body body) {
-        return member.room.refusalOf(body, ledger.names());
+        return member.room.refusalOf(body, ledger);
     }
 
     private static Body records(Input... inputs) {

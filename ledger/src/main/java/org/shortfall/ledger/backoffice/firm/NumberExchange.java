@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
@@ -49,7 +50,7 @@ public final class NumberExchange implements Section {
         long taken;
 
         /** How far the other has heard this shard's. */
-        long heard;
+        volatile long heard;
 
         /** How far this shard had counted its own numbers when it had copied the other's whole set. */
         long copiedAt = NOT_COPIED;
@@ -67,7 +68,7 @@ public final class NumberExchange implements Section {
     private final NumberLog log;
 
     /** By shard, from 1. This shard's own is unused. */
-    private final List<Peer> peers = new ArrayList<>();
+    private final List<Peer> peers = new CopyOnWriteArrayList<>();
 
     public NumberExchange(Sections state, int shard) {
         this.state = state;
@@ -79,6 +80,11 @@ public final class NumberExchange implements Section {
     /** Whether the shard should be told of so many. */
     public boolean awaits(int shardCount) {
         return !peers.isEmpty() && peers.size() < shardCount;
+    }
+
+    /** Whether this shard keeps a backlog, which only that one's messages can free. Any thread may ask. */
+    public boolean keepsBacklogFor(int other) {
+        return other != shard && other <= peers.size() && log.hasBacklogFrom(peers.get(other - 1).heard);
     }
 
     /** Returns how far this shard has now heard the sender. */
