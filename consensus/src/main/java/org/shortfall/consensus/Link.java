@@ -2,6 +2,8 @@ package org.shortfall.consensus;
 
 import static org.shortfall.consensus.AwakeClock.MS;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.NewEra;
@@ -32,6 +34,10 @@ final class Link {
     private final DiskLog disk;
     private final Partnership partnership;
     private final RandomGenerator random;
+
+    /** One that hung may wake up after its machine was replaced. It is still verified, but lacks what its successor has saved. */
+    private final Set<Long> replacedBoots = new HashSet<>();
+
     private long ownNonce;
     private long peerBoot;
     private long peerNonce;
@@ -94,10 +100,14 @@ final class Link {
 
     /** Returns whether the greeting made a new boot of the peer current. */
     boolean acceptsNewBoot(Hello hello) {
+        if (replacedBoots.contains(hello.boot())) {
+            return false;
+        }
         peerNonce = hello.nonce();
         if (hello.boot() == peerBoot || hello.echoedNonce() != ownNonce) {
             return false;
         }
+        replacedBoots.add(peerBoot);
         peerBoot = hello.boot();
         peerTrust = hello.trust();
         peerAble = false;

@@ -8,6 +8,7 @@ import static org.shortfall.consensus.SimCluster.C;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Notice;
@@ -37,6 +38,36 @@ class CountingRulesTest {
         peers.deliver(C, 4, VOTE);
         assertThat(voter.isLeader()).isTrue();
         assertThat(voter.status().verified()).isTrue();
+    }
+
+    /** B's machine hangs and is replaced, and then wakes up, still verified. Its successor may have saved more with C. */
+    @Test
+    void aBootThatAnotherHasReplacedHasNoVote() {
+        voter.attest(0);
+        peers.restart(B);
+        wakeBAndTakeItsVote(peers);
+        assertThat(voter.isLeader()).isFalse();
+        peers.deliver(C, 4, VOTE);
+        assertThat(voter.isLeader()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node that has met only the successor takes the old boot for a later one",
+            withExceptions = AssertionError.class)
+    void norIfThisNodeHasStartedSince() {
+        ScriptedPeers later = new ScriptedPeers(new LogRecord.Appended(OLD, 0));
+        later.sequencer.attest(0);
+        later.restart(B);
+        wakeBAndTakeItsVote(later);
+        assertThat(later.sequencer.isLeader()).isFalse();
+    }
+
+    private static void wakeBAndTakeItsVote(ScriptedPeers peers) {
+        peers.waitMs(100);
+        peers.introduce(B);
+        peers.greet(B, 3, PairState.NONE);
+        peers.deliver(B, 4, VOTE);
     }
 
     @Test
