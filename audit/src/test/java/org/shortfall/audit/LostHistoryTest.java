@@ -104,6 +104,17 @@ class LostHistoryTest {
         requireEquity(4, "6");
     }
 
+    @Test
+    void anArchiveByItselfDoesNotAnswerFromARunThatItsNodeHasLeft() {
+        assertThat(Audit.of(archive, null).recompute(26).accounts()).hasSize(1);
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS.withArchive(() -> FileDisk.open(archive)))) {
+            files.openArchive();
+        }
+        assertThatThrownBy(() -> Audit.of(archive, null).recompute(26))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("a recovery may have lost");
+    }
+
     private void rebuild(boolean inRecovery) {
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.miss(OPENING);

@@ -110,6 +110,14 @@ public final class History {
      * @param recoveries reads from a snapshot the recoveries that it has been through
      */
     public History ofThePresent(Function<SnapshotReader, List<Long>> recoveries) {
+        if (stretches.size() > 1
+                && stretches.getLast().snapshots.isEmpty()
+                && !stretches.getLast().hasFirstEntry()) {
+            throw new StorageException(
+                    ("%s was emptied or restored, and a recovery may have lost what its archive has from before. "
+                                    + "Give its data folder too, once it has caught up")
+                            .formatted(identity.node()));
+        }
         Deque<Stretch> kept = new ArrayDeque<>();
         SnapshotFile next = null;
         for (Stretch stretch : stretches.reversed()) {
