@@ -653,7 +653,7 @@ public final class Replica {
             progress.dropLatest();
             folder.condemnAsAbandoned();
             environment.rebuild(
-                    "its journal is from before a recovery, and may hold entries that the recovery gave up");
+                    "its journal is from before a recovery, or is a copy from release 0.4.0 or earlier, and may hold entries that the shard gave up");
         }
 
         @Override
