@@ -34,7 +34,6 @@ import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
-import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -227,7 +226,7 @@ public final class FrozenHoldings {
         if (terms.expiryDay() == Terms.NO_EXPIRY) {
             return settlement == null ? Use.HELD : Use.ENDING;
         } else if (terms.expiryDay() > JournalDays.dayAt(cutOffNs)) {
-            return Use.HELD;
+            return mayHaveEndedEarly(id, terms, settlement) ? Use.ENDING : Use.HELD;
         } else if (settlement != null) {
             boolean hadClosed = cutOffNs - terms.expiryDay() * Times.NS_PER_DAY >= CLOSE_NS;
             // One that has paid nothing leaves the same cash either way.
@@ -237,15 +236,24 @@ public final class FrozenHoldings {
                     ? Use.EXPIRED
                     : Use.ENDING;
         }
-        boolean isInTheMoney = terms.kind().isOption()
-                && market.isListed(terms.underlying())
-                && Rules.inTheMoney(
-                                terms,
-                                Rules.delivered(
-                                        terms,
-                                        market.listing(terms.underlying()).mark()))
-                        > 0;
-        return isInTheMoney || terms.kind() == Kind.BOND ? Use.ENDING : Use.HELD;
+        // No mark says what it will pay: its underlying has moved on since, and a final price is not the last tick.
+        return Use.ENDING;
+    }
+
+    /** An option ends with its underlying, and any contract may be settled a day early. One that paid nothing leaves the same cash. */
+    private boolean mayHaveEndedEarly(int id, Terms terms, @Nullable Settlement settlement) {
+        if (settlement != null
+                && settlement.price() == 0
+                && terms.kind().isOption()
+                && !settlement.awaitsDeliveries()) {
+            return false;
+        }
+        return settledNs.getOrDefault(id, Long.MAX_VALUE) < JournalDays.startNs(terms.expiryDay())
+                || (terms.kind().isOption()
+                        && adjustments
+                                        .getOrDefault(terms.underlying(), Adjustment.NONE)
+                                        .settlement()
+                                != null);
     }
 
     private Article article(int id, LaterPostings later) {

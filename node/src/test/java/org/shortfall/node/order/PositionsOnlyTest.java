@@ -66,13 +66,43 @@ class PositionsOnlyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"C90, true", "C110, false"})
-    void oneThatIsInTheMoneyWaitsForItsSettlement(String call, boolean heldBack) {
+    @CsvSource({"C90, 10, 3000", "C110, 0, 1000"})
+    void oneWhoseDayHasComeWaitsForItsSettlementWhateverItsStockCostsNow(String call, int price, String cash) {
         hold(call);
 
-        assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(heldBack, Break::heldBack);
-        send("expiries", "instrument", call, "price", heldBack ? 10 : 0);
-        assertCash(heldBack ? "3000" : "1000");
+        assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(true, Break::heldBack);
+        send("expiries", "instrument", call, "price", price);
+        assertThat(apply(TUESDAY_NIGHT)).isEmpty();
+        assertCash(cash);
+        assertThat(cluster.shardOf("ASH").margin("ASH").incomplete()).isFalse();
+    }
+
+    @Test
+    void soDoesAFuture() {
+        send(Row.of("instruments", "instrument", "F", "kind", "future", "price", 100, "multiplier", 50)
+                .with("contract_margin", 100, "expiry", When.date(DAY)));
+        send("positions", "account", "ASH", "instrument", "F", "quantity", 2, "price", 100);
+
+        assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(true, Break::heldBack);
+        send("expiries", "instrument", "F", "price", 103);
+        assertThat(apply(TUESDAY_NIGHT)).isEmpty();
+        assertCash("1300");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOptionMayHaveEndedWithItsStock(boolean isSettled) {
+        send(Row.of("instruments", "instrument", "CY", "kind", "call", "underlying", "Y")
+                .with("strike", 8, "price", 2, "expiry", When.date(60 * DAY)));
+        hold("CY");
+        send("expiries", "instrument", "Y", "price", 10);
+        if (isSettled) {
+            send("expiries", "instrument", "CY", "price", 2);
+        }
+
+        assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(true, Break::heldBack);
+        send("expiries", "instrument", "CY", "price", 2);
+        assertCash("1400");
     }
 
     @Test
