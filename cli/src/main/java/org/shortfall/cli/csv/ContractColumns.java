@@ -24,13 +24,17 @@ record ContractColumns(Row row, Directory directory) {
 
     String instrument() {
         String name = row.name("instrument");
-        Set<Kind> kinds = Description.both(securityType(), putOrCall());
         long strike = row.states("strike") ? row.price("strike") : 0;
-        String found = new Description(name, name, kinds, maturity(), strike).identify(directory);
+        String found = new Description(name, name, kinds(), maturity(), strike).identify(directory);
         if (row.states("multiplier") && row.count("multiplier").signum() != 0) {
             requireMultiplier(directory.find(found));
         }
         return found;
+    }
+
+    /** Those that the row's instrument may be of. */
+    Set<Kind> kinds() {
+        return Description.both(securityType(), putOrCall());
     }
 
     private void requireMultiplier(@Nullable Instrument defined) {

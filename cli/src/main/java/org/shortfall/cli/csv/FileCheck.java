@@ -109,7 +109,7 @@ public final class FileCheck {
         return List.copyOf(unknownTimes);
     }
 
-    /** What to send ahead of the rows that state a currency or a multiplier for an instrument that is not defined yet. */
+    /** What to send ahead of the rows that state a kind, a currency, a multiplier or a value for an instrument that is not defined yet. */
     public List<StatedTerms> statedTerms() {
         return List.copyOf(statedTerms.values());
     }
@@ -212,8 +212,8 @@ public final class FileCheck {
                 holders.add(position.account());
             }
             row.unknownTime(input).ifPresent(unknownTimes::add);
-            StatedTerms stated = row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : null;
-            if (stated != null) {
+            for (StatedTerms stated :
+                    row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : List.<StatedTerms>of()) {
                 statedTerms.merge(
                         List.of(stated.account(), stated.instrument(), stated.terms()),
                         stated,

@@ -3,6 +3,9 @@ package org.shortfall.cli.csv;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -22,6 +25,7 @@ import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
 import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
+import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Fields;
@@ -251,10 +255,9 @@ final class QualifiedRow implements Fields {
     }
 
     /** What the shard must compare with the definition that this row's trade or position waits for, if anything. */
-    @Nullable
-    StatedTerms statedTerms(Input input) {
+    List<StatedTerms> statedTerms(Input input) {
         if (!statesTermsOfUndefined()) {
-            return null;
+            return List.of();
         }
         ExecutionId id = switch (input) {
             case Execution execution -> execution.id();
@@ -270,13 +273,27 @@ final class QualifiedRow implements Fields {
             default -> null;
         };
         if (id == null) {
-            return null;
+            return List.of();
         }
-        BigDecimal multiplier = new StatedValue(this).multiplier();
-        String claims = ((unchecked == null ? "" : Claims.of(unchecked))
+        StatedValue value = new StatedValue(this);
+        BigDecimal multiplier = value.multiplier();
+        Set<Kind> kinds =
+                row.header().describesContracts() ? new ContractColumns(row, directory).kinds() : Description.ANY;
+        String claims = ((kinds.size() == 1 ? Claims.of(kinds.iterator().next()) : "")
+                        + (unchecked == null ? "" : " " + Claims.of(unchecked))
                         + (multiplier == null ? "" : " " + Claims.withMultiplier(multiplier)))
                 .strip();
-        return claims.isEmpty() ? null : new StatedTerms(id, name(INSTRUMENT), claims);
+        List<StatedTerms> stated = new ArrayList<>();
+        if (!claims.isEmpty()) {
+            stated.add(new StatedTerms(id, name(INSTRUMENT), claims));
+        }
+        BigDecimal unit = value.ofOneWithNoPrice();
+        if (unit != null) {
+            // An account has one doubt for each identity.
+            ExecutionId other = new ExecutionId("opening-value", id.tradeDate(), id.execId(), id.account(), id.side());
+            stated.add(new StatedTerms(other, name(INSTRUMENT), Claims.worth(unit)));
+        }
+        return stated;
     }
 
     private boolean statesTermsOfUndefined() {

@@ -47,8 +47,9 @@ record RowKey(String columns, String first, String second, String third, long nu
                         "account, book and instrument", row.account(), row.book(), symbols.apply(row.instrument()), 0);
             case Fill row -> numbered(row.source(), row.sequence());
             case Amendment.OfFill row -> numbered(row.source(), row.sequence());
-            case Execution row -> text(row.id());
-            case Amendment.OfExecution row -> text(row.id());
+            // A spread's legs may share its ExecID, and only their shard knows whether they do.
+            case Execution row -> text(row.id(), symbols.apply(row.instrument()));
+            case Amendment.OfExecution row -> text(row.id(), "");
             case CashMovement row -> numbered(row.source(), row.sequence());
             case Split row -> numbered(row.source(), row.sequence());
             case Dividend row -> numbered(row.source(), row.sequence());
@@ -107,10 +108,14 @@ record RowKey(String columns, String first, String second, String third, long nu
         return mix(0, name);
     }
 
-    private static RowKey text(ExecutionId id) {
+    private static RowKey text(ExecutionId id, String instrument) {
         long dateAndSide = id.side().signed(id.tradeDate().toEpochDay() + 1);
         return new RowKey(
-                "source, trade_date, exec_id, account and side", id.source(), id.execId(), id.account(), dateAndSide);
+                "source, trade_date, exec_id, account and side",
+                id.source(),
+                id.execId(),
+                id.account(),
+                mix(dateAndSide, instrument));
     }
 
     private static RowKey numbered(String source, long sequence) {

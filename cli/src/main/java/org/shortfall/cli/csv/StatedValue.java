@@ -36,18 +36,21 @@ record StatedValue(QualifiedRow row) {
         if (!isFuture && signed.signum() != 0 && row.isPositiveByDefault()) {
             requireNoHiddenSale(signed.signum());
         }
-        if (defined == null) {
+        BigDecimal multiplier =
+                defined == null ? statedMultiplier() : defined.exactMultiplier().toBigDecimal();
+        if (multiplier == null || (defined == null && signed.signum() == 0)) {
             return;
         }
         BigDecimal stated = signed.abs();
         BigDecimal quantity = row.count("quantity").abs();
-        BigDecimal units = quantity.multiply(defined.exactMultiplier().toBigDecimal());
-        List<BigDecimal> prices = prices();
-        BigDecimal shown = prices.isEmpty() ? Decimals.toBigDecimal(defined.price()) : prices.getFirst();
-        BigDecimal ours = units.multiply(shown);
+        BigDecimal units = quantity.multiply(multiplier);
+        List<BigDecimal> prices = defined == null ? pricesAsWritten() : prices();
         // With no price in the row, only a bond's opening price is steady enough to show that a factor is missing.
+        long bondPrice = defined != null && defined.kind() == Kind.BOND ? defined.price() : 0;
+        BigDecimal shown = prices.isEmpty() ? Decimals.toBigDecimal(bondPrice) : prices.getFirst();
+        BigDecimal ours = units.multiply(shown);
         if (prices.isEmpty()
-                ? defined.kind() != Kind.BOND || ours.signum() == 0 || isWithinTwofold(stated, ours)
+                ? ours.signum() == 0 || isWithinTwofold(stated, ours)
                 : prices.stream().anyMatch(price -> agrees(stated, units.multiply(price)))) {
             return;
         }
@@ -56,7 +59,7 @@ record StatedValue(QualifiedRow row) {
                         .formatted(
                                 plain(stated),
                                 plain(quantity),
-                                defined.exactMultiplier(),
+                                plain(multiplier),
                                 plain(shown),
                                 plain(ours),
                                 ours.signum() == 0
@@ -67,9 +70,8 @@ record StatedValue(QualifiedRow row) {
     /** That which the row states, or else the roundest that fits its value. Null if it shows none. */
     @Nullable
     BigDecimal multiplier() {
-        String column = Qualifier.MULTIPLIER.column();
-        if (row.row().states(column) && row.count(column).signum() != 0) {
-            return row.count(column);
+        if (statedMultiplier() != null) {
+            return statedMultiplier();
         }
         BigDecimal stated = stated();
         List<BigDecimal> prices = stated == null || stated.signum() == 0 ? List.of() : pricesAsWritten();
@@ -84,6 +86,24 @@ record StatedValue(QualifiedRow row) {
                 ? BigDecimal.ONE
                 : Claims.roundings(stated.abs().divide(units, MathContext.DECIMAL64))
                         .getFirst();
+    }
+
+    /** What one unit is worth. Null if the row has a price, or no value. */
+    @Nullable
+    BigDecimal ofOneWithNoPrice() {
+        BigDecimal stated = stated();
+        if (stated == null || stated.signum() == 0 || PRICES.stream().anyMatch(row.row()::states)) {
+            return null;
+        }
+        BigDecimal quantity = row.count("quantity");
+        return quantity.signum() == 0
+                ? null
+                : stated.divide(quantity, MathContext.DECIMAL64).abs();
+    }
+
+    private @Nullable BigDecimal statedMultiplier() {
+        String column = Qualifier.MULTIPLIER.column();
+        return row.row().states(column) && row.count(column).signum() != 0 ? row.count(column) : null;
     }
 
     /** None if only a definition can say what they count: in 32nds, or in pence beside a value that may be in pounds. */

@@ -485,6 +485,49 @@ class UnclearFilesTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"39600, a factor of 0.4 would fit", "99000, 100000 NEW", "0, 100000 NEW"})
+    void itsValueMustFitTheMultiplierThatItStates(String value, String expected) {
+        String text = FILL + ",Multiplier,Principal~v,1,A,NEW,100000,99,0.01," + value;
+        assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Market Value            | 100,99000         | BOND  | false
+            Market Value            | 100000,39600      | BOND  | false
+            Market Value            | 100000,99000      | BOND  | true
+            Market Value            | -100000,-80000    | BOND  | true
+            Market Value            | 100,99000         | STOCK | true
+            Market Value            | 1,700000          | STOCK | true
+            Market Value            | 100000,3          | STOCK | true
+            Market Value,Multiplier | 100,99000,0.01    | BOND  | false
+            Market Value,Multiplier | 100000,99000,0.01 | BOND  | true
+            Asset Class             | 100,Bond          | STOCK | false
+            Asset Class             | 100,Equity        | BOND  | true
+            Asset Class,Multiplier  | 100,Bond,0.01     | BOND  | true
+            Asset Class,Multiplier  | 100,STK,0.01      | BOND  | false
+            """)
+    void aPositionThatWaitsClaimsItsKindAndABondsValue(String columns, String cells, Kind kind, boolean isMet) {
+        InputFile file = file(RowKind.POSITIONS, "account,instrument,quantity," + columns + "~A,NEW," + cells);
+        FileCheck check = FileCheck.of(file, DEFINED, _ -> {});
+        Instrument defined = new Instrument("NEW", kind, 99 * ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, "USD", "main")
+                .withMultiplier(Multiplier.parse(kind == Kind.BOND ? "0.01" : "1"));
+
+        assertThat(check.badRows().describe()).isEmpty();
+        assertThat(check.statedTerms()).extracting(StatedTerms::id).doesNotHaveDuplicates();
+        assertThat(check.statedTerms().stream()
+                        .allMatch(claim -> Claims.metBy(defined).anyMatch(claim.terms()::equals)))
+                .isEqualTo(isMet);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OAK, 10 ELM 7 OAK", "ELM, but other content"})
+    void legsOnOneSideMayShareTheirSummarysExecId(String second, String expected) {
+        String text = EXECUTION + "~v,2027-01-05,S1,A,buy,ELM,10,50~v,2027-01-05,S1,A,buy," + second + ",7,50";
+        assertThat(read(RowKind.EXECUTIONS, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
     @Test
     void aPositionThatWaitsKeepsItsChecks() {
         String columns = "account,instrument,quantity,Mark Price,Market Value";

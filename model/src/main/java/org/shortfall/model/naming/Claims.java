@@ -6,17 +6,32 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 
 /**
- * What a report may claim of its instrument: its kind, its units, its currency and its multiplier, in that order and each optional. The
- * words are stored and compared, so they must not change.
+ * What a report may claim of its instrument: its kind, its units, its currency and its multiplier, in that order and each optional. A
+ * position with no price may also claim its value, by itself. The words are stored and compared, so they must not change.
  */
 public final class Claims {
     public static final String IN_CONTRACTS = "in contracts";
+
+    /** The values of one unit that can be claimed: 0.01 to 90,000, to one digit. */
+    private static final NavigableMap<BigDecimal, String> VALUES = IntStream.rangeClosed(-2, 4)
+            .boxed()
+            .flatMap(power -> IntStream.rangeClosed(1, 9).mapToObj(digit -> BigDecimal.valueOf(digit, -power)))
+            .collect(Collectors.toMap(
+                    value -> value,
+                    value -> "worth about " + value.toPlainString() + " each, if it is a bond",
+                    (one, _) -> one,
+                    TreeMap::new));
 
     private Claims() {}
 
@@ -34,6 +49,26 @@ public final class Claims {
 
     public static String withMultiplier(BigDecimal multiplier) {
         return "with a multiplier of " + multiplier.stripTrailingZeros().toPlainString();
+    }
+
+    public static String worth(BigDecimal unit) {
+        BigDecimal rounded =
+                unit.round(new MathContext(1)).max(VALUES.firstKey()).min(VALUES.lastKey());
+        return Objects.requireNonNull(VALUES.get(rounded));
+    }
+
+    /** Only a bond's opening price is steady enough to show that a factor is missing, and then to within twofold. */
+    private static Stream<String> valuesOf(Instrument defined) {
+        BigDecimal unit = Decimals.toBigDecimal(defined.price())
+                .multiply(defined.exactMultiplier().toBigDecimal());
+        return defined.kind() != Kind.BOND || unit.signum() <= 0
+                ? VALUES.values().stream()
+                : Stream.concat(
+                        Stream.of(worth(unit)),
+                        VALUES
+                                .subMap(unit.divide(BigDecimal.TWO), true, unit.multiply(BigDecimal.TWO), true)
+                                .values()
+                                .stream());
     }
 
     /** Those within 1% of a multiplier, roundest first. A row's value shows it no more exactly. */
@@ -66,10 +101,13 @@ public final class Claims {
                 .map(Claims::withMultiplier)
                 .distinct()
                 .toList();
-        // Only a file's row states a multiplier, and it claims no kind or units.
-        return Stream.concat(
-                joined(joined(Stream.of("", of(defined.kind())), units), currencies),
-                joined(currencies.stream(), multipliers));
+        // Only a file's row states a multiplier, and it claims no units.
+        List<String> kinds = List.of("", of(defined.kind()));
+        return Stream.of(
+                        joined(joined(kinds.stream(), units), currencies),
+                        joined(joined(kinds.stream(), currencies), multipliers),
+                        valuesOf(defined))
+                .flatMap(claims -> claims);
     }
 
     private static Stream<String> joined(Stream<String> starts, List<String> ends) {
