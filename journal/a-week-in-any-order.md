@@ -42,6 +42,9 @@ After those fixes, seeds 100,000 to 141,000 found nothing, so the generator was 
 
 Its first 1,000 seeds had five failing runs that were the product's, and the next ranges about one in 3,000. The last, of 47,000, had two wrong figures and three false flags. Their causes are in [bugs/](bugs), and `RareWeeksTest` keeps a seed for each.
 
+Seeds 300,000 to 312,000 and 400,000 to 412,000, plain and wide, had five more failing runs: four wrong figures and a false flag. Three are mended.
+[Shares that were never seen](bugs/no-sign-in-the-back-office.md) and [a crossed merger with a late ratio](bugs/merger-crosses-new-symbol.md) are expected to fail. So fresh seeds still find one in about 10,000 weeks.
+
 It was narrowed three times after a failure. A report is not lost if it is just a dividend's amount, or has the account, instrument and price of an amended trade: [neither gives a sign](bugs/no-sign-in-the-back-office.md), and each has a test that is expected to fail.
 A false dividend is not like an earlier true one, which the manual refuses. An account that may owe cash gets its position of 0, as the manual asks.
 

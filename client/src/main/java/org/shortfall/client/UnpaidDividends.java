@@ -60,7 +60,9 @@ record UnpaidDividends(List<Accrued> all) {
             Choice choice = choices.get(i);
             for (boolean isUnpaid : List.of(true, false)) {
                 int paid = isUnpaid ? all.size() - choice.members.cardinality() : choice.members.cardinality();
-                BigDecimal allowed = rounding.add(forEachPaid.multiply(BigDecimal.valueOf(paid)));
+                // Even if none is paid, an earlier break may have been booked to a rounded balance.
+                int rounded = all.isEmpty() ? 0 : Math.max(1, paid);
+                BigDecimal allowed = rounding.add(forEachPaid.multiply(BigDecimal.valueOf(rounded)));
                 for (BigDecimal difference : differences) {
                     BigDecimal rest = difference.add(isUnpaid ? choice.sum : total.subtract(choice.sum));
                     if (rest.abs().compareTo(allowed) <= 0) {

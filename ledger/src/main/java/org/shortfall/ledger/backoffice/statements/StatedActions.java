@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -180,7 +182,22 @@ public record StatedActions(Sections state, Effects effects) {
 
     /** Follows a statement's change to a holding, which may be from any time since the account was last checked. */
     void changed(int account, int instrument, long cutOffNs) {
-        doubtDividends(account, instrument, state.history.of(account).checkedNs(), cutOffNs);
+        Shown shown = state.history.of(account);
+        long knownNs = shown.checkedNs();
+        // A bust or correction that has come since may have changed the holding a second time, from its trade's time
+        // on.
+        if (shown.amendedNs() != 0 && state.dividends.anyPaidAfter(shown.openedNs())) {
+            InstrumentNames names = state.names.instruments();
+            knownNs = state.postings
+                    .of(account)
+                    .filter(each -> each instanceof Amended && each.isAfter(shown.checkedNs()))
+                    .map(each -> ((Amended) each).trade())
+                    .filter(trade ->
+                            trade.millionths() != 0 && names.survivor(trade.instrument()) == names.survivor(instrument))
+                    .mapToLong(Traded::timeNs)
+                    .reduce(knownNs, Math::min);
+        }
+        doubtDividends(account, instrument, knownNs, cutOffNs);
     }
 
     /** Nobody is paid for shares that come as a break, and the statement's cash may lack their dividends until the pay date. */
