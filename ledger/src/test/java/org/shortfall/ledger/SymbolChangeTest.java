@@ -15,9 +15,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Alias;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
@@ -261,6 +263,40 @@ class SymbolChangeTest {
 
         assertThat(desk.rig.margin("A").incomplete()).isFalse();
         assertThat(desk.rig.margin("B").reasons()).map(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"49,true,false", "50,true,true", "49,false,false", "50,false,true", "0,true,true"})
+    void anOpeningThatCameBeforeALateChangeOfHandsIsFlagged(long cutOffS, boolean isDefined, boolean isFlagged) {
+        listAnotherCompany();
+        desk.send(account("OTHER", 0));
+        desk.send(new CutOff("OTHER", 60 * SECOND, true, true));
+        if (isDefined) {
+            desk.send(account("C", 0));
+        }
+        if (cutOffS != 0) {
+            desk.send(new CutOff("C", cutOffS * SECOND, true, true));
+        }
+        desk.send(new OpeningPosition("C", "", "FB", 100));
+        desk.restart();
+        desk.send(new SymbolChange("NEW", "FB", 50 * SECOND));
+        desk.send(account("C", 0));
+        desk.restart();
+
+        assertThat(desk.rig.margin("C").incomplete()).isEqualTo(isFlagged);
+        assertThat(desk.rig.margin("OTHER").incomplete()).isFalse();
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"49,false", "50,true"})
+    void soIsAFillThatWaitedForItsAccount(long timeS, boolean isFlagged) {
+        listAnotherCompany();
+        desk.fill("C", "FB", 1, "80", timeS);
+        desk.send(new SymbolChange("NEW", "FB", 50 * SECOND));
+        desk.send(account("C", 0));
+
+        assertThat(desk.rig.margin("C").incomplete()).isEqualTo(isFlagged);
     }
 
     @Test

@@ -26,13 +26,16 @@ import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Trade;
 
 /** Takes changes of symbol, and aliases. A name that was defined as an instrument of its own is merged into the other. */
 public final class Renamings {
@@ -182,8 +185,33 @@ public final class Renamings {
         BitSet former = new BitSet();
         former.set(from);
         new OptionSymbols(state, effects).doubtTradesAs(from, name, state.recentFills.since(effectiveNs, former));
+        if (state.versions.has(RuleChange.DATED_NAMES_IN_OPENINGS)) {
+            state.doubts.raiseOnHolders(from, effectiveNs, account -> openedSince(account, effectiveNs), true);
+            doubtWaitingRows(name, from, effectiveNs);
+        }
         state.renamedQuotes.watchOldOwner(from, name, effectiveNs);
         state.renamedQuotes.watchNewOwner(to, name, effectiveNs);
+    }
+
+    /** A row waits under its instrument's symbol, so nothing shows which name it came under. */
+    private void doubtWaitingRows(String name, int from, long effectiveNs) {
+        state.suspense.forEachInput(input -> {
+            if (input instanceof Input.ForAccount row) {
+                int account = state.names.accounts().id(row.account());
+                String symbol = switch (input) {
+                    case OpeningPosition opening when openedSince(account, effectiveNs) -> opening.instrument();
+                    case Trade trade when trade.timeNs() >= effectiveNs -> trade.instrument();
+                    default -> null;
+                };
+                if (symbol != null && names.id(symbol) == from) {
+                    new OptionSymbols(state, effects).doubtTradeAs(from, name, account);
+                }
+            }
+        });
+    }
+
+    private boolean openedSince(int account, long timeNs) {
+        return state.undated.openedNs(account) >= timeNs;
     }
 
     private void requireRoomForNames(int id, int more) {

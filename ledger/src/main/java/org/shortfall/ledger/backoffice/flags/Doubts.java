@@ -3,6 +3,8 @@ package org.shortfall.ledger.backoffice.flags;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
@@ -152,6 +154,19 @@ public final class Doubts {
         if (state.versions.has(RuleChange.FORMER_HOLDERS_FLAGGED)) {
             effects.toHolders(new BookEffect.TiedHolders(held, tie));
         }
+    }
+
+    /** Doubts the chosen accounts that hold the instrument now, until a statement from this time or later is booked. */
+    public void raiseOnHolders(int instrument, long timeNs, IntPredicate chosen, boolean onlyIfOpened) {
+        BitSet only = new BitSet();
+        only.set(instrument);
+        BitSet accounts = new BitSet();
+        IntStream.range(0, state.names.accounts().size()).filter(chosen).forEach(accounts::set);
+        effects.toHolders(new BookEffect.DoubtedHolders(
+                only,
+                accounts,
+                onlyIfOpened,
+                state.statedActions.doubt(Reason.Cause.UNCLEAR_ORDER, instrument, timeNs)));
     }
 
     /** Says whether there was such a doubt. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.StatedActions;
+import org.shortfall.ledger.backoffice.statements.StatementHistory;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -88,6 +89,17 @@ public final class UndatedOpenings {
     /** Zero if none of the account's opening came without a cut-off. */
     public long loadedNs(int account) {
         return of(account).loadedNs;
+    }
+
+    /** The latest time that the account's opening positions may be from. */
+    public long openedNs(int account) {
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        if (cutOffNs == 0 || hasUndatedPositions(account)) {
+            return loadedNs(account);
+        }
+        // A statement has replaced the opening's cut-off.
+        StatementHistory.Shown shown = state.history.of(account);
+        return shown.isReconciled() && shown.openedNs() != 0 ? shown.openedNs() : cutOffNs;
     }
 
     /** The latest {@link #loadedNs} of any account. */

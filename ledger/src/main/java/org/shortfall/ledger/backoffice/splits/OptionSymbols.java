@@ -137,8 +137,12 @@ public record OptionSymbols(Sections state, Effects effects) {
     }
 
     public void doubtTradesAs(int instrument, String old, List<RecentFills.Trade> trades) {
+        trades.forEach(trade -> doubtTradeAs(instrument, old, trade.account()));
+    }
+
+    public void doubtTradeAs(int instrument, String old, int account) {
         StoredReason reason = StoredReason.of(Reason.Cause.LATE_SPLIT).withInstrument(names().name(instrument));
-        trades.forEach(trade -> state.doubts.raise(trade.account(), reason.withDetail(Wording.TRADED_AS, old)));
+        state.doubts.raise(account, reason.withDetail(Wording.TRADED_AS, old));
     }
 
     private InstrumentNames names() {
