@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
@@ -18,6 +19,11 @@ import org.shortfall.model.rows.Layout;
 record HeaderSearch(Layout kind, Columns told) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 30;
+    private static final Pattern HEADER_RECORD = Pattern.compile("(?i)[#* ]*(?:file ?)?(?:hdr|header)[* ]*");
+    private static final Pattern MAY_HOLD_A_DATE =
+            Pattern.compile(".*(?:time|date|as_of|effective|expiry|sequence|exec_id|book)");
+    private static final Pattern DATE = Pattern.compile(
+            "20[0-9]{2}-?[01][0-9]-?[0-3][0-9](?:[0-9]{6}|[T ].*)?|[0-9]{1,2}[./][0-9]{1,2}[./]20[0-9]{2}");
 
     private record Candidate(char separator, int line, List<String> cells, long knownCells, List<Candidate> above) {}
 
@@ -83,11 +89,26 @@ record HeaderSearch(Layout kind, Columns told) {
                 .noneMatch(column -> cell.apply(column).isEmpty());
         if (isComplete
                 && filled > 1
+                && !isLabelled(row.cells, header)
                 && header.columns().keySet().stream().map(cell).anyMatch(Trailer::isFigure)) {
             throw new InvalidInputException(
                     "line %d looks like a row, but is above the header in line %d: move it down, or remove it"
                             .formatted(row.line, header.line()));
         }
+    }
+
+    /** An account or a stock may be called HDR, so a header record must also have its date where no row would. */
+    private static boolean isLabelled(List<String> cells, Header header) {
+        List<Integer> dated = header.columns().keySet().stream()
+                .filter(MAY_HOLD_A_DATE.asMatchPredicate())
+                .map(header.columns()::get)
+                .toList();
+        return cells.getFirst().endsWith(":")
+                || (HEADER_RECORD.matcher(cells.getFirst()).matches()
+                        && IntStream.range(1, cells.size())
+                                .filter(i -> i >= header.width()
+                                        || (header.columns().containsValue(i) && !dated.contains(i)))
+                                .anyMatch(i -> DATE.matcher(cells.get(i)).matches()));
     }
 
     private Header of(Candidate row) {

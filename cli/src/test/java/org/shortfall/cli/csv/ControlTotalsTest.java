@@ -44,6 +44,21 @@ class ControlTotalsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"HDR,20270107,001", "Header,2027-01-07,12,POS", "HDR,POS,1,,20270107", "Firm:,Kestrel,1234"})
+    void aHeaderRecordIsNoRow(String record) throws IOException {
+        assertThat(check(POSITIONS, record + "\n" + ROWS + "TRAILER,2\n", 1).totals())
+                .hasToString("2 rows, with quantity adding up to 1200, as its trailer states");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HDR,X,100", "A,20270107,100", "HDR,X,100,2027-01-07", "HDR,20270107,001\nC,X,5"})
+    void whatMayBeARowIsNotTakenForAHeaderRecord(String above) {
+        assertThatThrownBy(() -> check(POSITIONS, above + "\naccount,instrument,quantity,as_of\nA,X,1,2027-01-07\n", 1))
+                .hasMessageContaining("looks like a row");
+    }
+
     @Test
     void aTrailerMayAddUpWithoutSigns() throws IOException {
         for (int parts = 1; parts <= 3; parts++) {
