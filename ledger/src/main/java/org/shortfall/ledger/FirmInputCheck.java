@@ -18,7 +18,8 @@ import org.shortfall.model.Tag;
 
 /**
  * Finds what a shard's own holdings and fills have against firm-wide inputs. Once such an input is in the order every
- * shard must take it, so they are asked before.
+ * shard must take it, so they are asked before. A recovered shard may have lost new terms and been sent the trades that
+ * followed them, so it lets those pass, and flags the holders.
  */
 record FirmInputCheck(Sections state, Workers workers) {
     /** On the apply thread. {@code done} runs on any of the ledger's executors. */
@@ -35,7 +36,7 @@ record FirmInputCheck(Sections state, Workers workers) {
                             state.names.instruments().id(name), stated));
             if (objection != null) {
                 objections.put(row, objection);
-            } else if (redefined != null) {
+            } else if (redefined != null && !state.recoveries.isOpen()) {
                 rowsByRedefined
                         .computeIfAbsent(state.names.instruments().id(redefined.instrument()), _ -> new ArrayList<>())
                         .add(row);

@@ -10,11 +10,14 @@ import static org.shortfall.ledger.ContractDesk.terms;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
 import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Reason.Cause.CHANGED_TERMS;
 import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
+import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Scenarios;
@@ -140,6 +144,32 @@ class RecoveredShardTest {
         (splitComesFirst ? List.of(SPLIT, override) : List.of(override, SPLIT)).forEach(this::again);
 
         assertThat(doubts(first, "A").contains(LATE_SPLIT)).isEqualTo(isDoubted);
+    }
+
+    @Test
+    void aLostMultiplierIsTakenThoughTheInstrumentIsHeldAndFlagsWhoeverHasHadIt() {
+        Input change = Rows.terms("Y multiplier=10");
+        first.rig.apply(Inputs.stock("Y", 50), Inputs.account("FLAT", 0), Inputs.account("OPENED", 0));
+        first.rig.apply(new Restoration(65));
+        first.send(new OpeningPosition("OPENED", "", "Y", 5));
+        first.fill("A", "Y", 10, "50", 70);
+        first.fill("FLAT", "Y", 10, "50", 70);
+        first.fill("FLAT", "Y", -10, "51", 70);
+
+        assertThat(objections(change)).isEmpty();
+        again(change);
+        first.send(new GapDismissal(GapDismissal.RECOVERY, "kim", "sent again"));
+        first.restart();
+
+        assertThat(doubts(first, "A")).containsExactly(CHANGED_TERMS);
+        assertThat(doubts(first, "FLAT")).containsExactly(CHANGED_TERMS);
+        assertThat(doubts(first, "OPENED")).containsExactly(UNCLEAR_ORDER);
+        assertThat(doubts(first, "O")).isEmpty();
+        assertThat(objections(Rows.terms("Y multiplier=20"))).hasSize(1);
+    }
+
+    private Map<Integer, String> objections(Input input) {
+        return first.rig.await(done -> first.rig.ledger.objections(List.of(input), done));
     }
 
     private void lose(Input... inputs) {

@@ -13,7 +13,7 @@ import org.shortfall.storage.identities.SegmentFile;
 enum SetAside {
     DAMAGED("its identity file was damaged or gone"),
     DIVERGED("its state differed from its peers'"),
-    ABANDONED("its journal was from before a recovery");
+    ABANDONED("its journal was from before a recovery, or was a copy from release 0.4.0 or earlier");
 
     private final String cause;
 

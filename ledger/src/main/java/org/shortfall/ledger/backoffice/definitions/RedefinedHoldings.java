@@ -19,7 +19,8 @@ import org.shortfall.protocol.ByteReader;
 /**
  * Flags the accounts that traded an instrument just before its kind, multiplier or currency changed. Such a change is
  * refused for anything held, but a first fill can come between that check and the change, and it paid by the old terms.
- * So did a trade that had been closed, and a bust of that would repay it by the new.
+ * So did a trade that had been closed, and a bust of that would repay it by the new. During a recovery the change is not refused, and
+ * any holding or trade may have been meant for the new terms.
  */
 public final class RedefinedHoldings implements Section {
     private record Holding(int account, int instrument) {}
@@ -59,12 +60,23 @@ public final class RedefinedHoldings implements Section {
         redefined.stream().forEach(id -> noteTrade(id, state.recentFills.forgottenUntilNs(id)));
         for (RecentFills.Trade fill : state.recentFills.since(Long.MIN_VALUE, redefined)) {
             noteTrade(fill.instrument(), fill.timeNs());
-            traded.merge(new Holding(fill.account(), fill.instrument()), fill.millionths(), Long::sum);
+            if (fill.millionths() != 0) {
+                traded.merge(new Holding(fill.account(), fill.instrument()), fill.millionths(), Long::sum);
+            }
+        }
+        boolean isRecovering = state.recoveries.isOpen();
+        if (isRecovering) {
+            redefined.stream()
+                    .forEach(id -> state.doubts.raiseOnHolders(
+                            id,
+                            state.postings.presentNs(),
+                            account -> !traded.containsKey(new Holding(account, id)),
+                            false));
         }
         redefined.stream().forEach(state.postings::redefined);
         redefined.clear();
         traded.forEach((holding, millionths) -> {
-            if (millionths != 0) {
+            if (millionths != 0 || isRecovering) {
                 raise(holding.account, holding.instrument);
             }
         });
