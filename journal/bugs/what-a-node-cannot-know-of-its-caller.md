@@ -11,7 +11,7 @@ A reader of the project's own records (a model) listed these. In each, a node ha
 In one run a site that had been cut off marked its first read stale after 208 ms. Cheaper ways to shorten that were weighed by reading, and none closes it:
 
 - Holding each read until any message of a peer arrives needs no round trip. But what was on its way at the cut still arrives, for up to 35 ms. And a caller that reads in a loop would wait for a heartbeat each time,
-  which is 8 ms, where its whole call took 2 ms on a busy machine.
+  which is 8 ms, or 32 in an idle shard, where its whole call took 2 ms on a busy machine.
 - Marking reads after three missed heartbeats leaves 23 ms, and flags an ordinary day at every pause that long. Holding them then, in place of the mark, leaves the same 23 ms.
 
 A read can also overtake an event of the stream, as they come on two connections and perhaps from two sites. The event has left before the read is asked. Leaving it out would break the stream's promise to miss
