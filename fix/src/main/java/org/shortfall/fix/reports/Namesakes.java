@@ -11,6 +11,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.model.UnbookedReport;
@@ -67,6 +68,22 @@ record Namesakes(Sightings sightings) {
                 .toList();
     }
 
+    /**
+     * The same for a summary with no leg prices, once it and a leg have both come. The name goes by way of a hint, so two copies of a
+     * session that chose different legs agree, and only a file that came first makes it a conflict.
+     */
+    static List<ExecutionAlias> namesOfUnpriced(SpreadOrder order, List<ExecutionId> legsOrSummaries) {
+        return legsOrSummaries.stream()
+                .flatMap(id -> order.unpricedPairOf(id).stream())
+                .flatMap(pair -> {
+                    ExecutionId hint = pair.summary().derived(OrderFill.LEG_OF_UNPRICED);
+                    return Stream.of(
+                            new ExecutionAlias(hint, pair.leg().execId()),
+                            new ExecutionAlias(pair.summary(), hint.execId()));
+                })
+                .toList();
+    }
+
     /** A shard passes over the doubt about a refused trade whose identity is booked, so one with other figures needs its own. */
     List<UnbookedReport> underBookedId(Meaning.Refused refused, String cause) {
         ExecutionId id = refused.id();
@@ -103,7 +120,7 @@ record Namesakes(Sightings sightings) {
             ExecutionId other = seen.id();
             if (!other.equals(id)
                     && other.side() == id.side()
-                    && Math.abs(seen.timeNs() - fill.timeNs()) < SAME_TIME_NS) {
+                    && Math.abs(timeOf(seen) - fill.timeNs()) < SAME_TIME_NS) {
                 String cause = "execution %s is booked both in account %s and, sent again, in %s"
                         .formatted(id.execId(), other.account(), id.account());
                 for (ExecutionId each : List.of(other, id)) {
@@ -113,5 +130,12 @@ record Namesakes(Sightings sightings) {
             }
         }
         return doubts;
+    }
+
+    /** A leg in the form that was not booked is only a name, with no time of its own. */
+    private long timeOf(Sighting seen) {
+        return seen.timeNs() != 0
+                ? seen.timeNs()
+                : sightings.tradeOf(seen).map(Execution::timeNs).orElse(0L);
     }
 }

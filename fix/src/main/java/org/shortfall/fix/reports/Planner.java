@@ -235,7 +235,7 @@ final class Planner {
         plan.notes.replaceAll(meaning::journaled);
         if (!meaning.claims().isEmpty()) {
             for (Input report : plan.reports) {
-                addClaims(Unsaved.withoutOrder(report), meaning, plan.notes);
+                addClaims(Unsaved.withoutOrder(report), meaning, plan.before);
             }
         }
         return plan;
@@ -245,8 +245,18 @@ final class Planner {
         Notice notice = read instanceof Notice.Traded traded ? namesakes.asSaved(traded, extras) : read;
         if (notice instanceof Notice.Traded traded && extras.isPossResend()) {
             plan.notes.addAll(namesakes.inOtherAccounts(traded.execution()));
+        } else if (notice instanceof Notice.Spread spread
+                && extras.isPossResend()
+                && !spread.legs().isEmpty()) {
+            plan.notes.addAll(namesakes.inOtherAccounts(spread.legs().getFirst()));
         }
         Step step = step(notice, extras, wasRefused, plan.meaning);
+        if (notice instanceof Notice.Spread spread && spread.legs().isEmpty()) {
+            spreads.of(notice.account())
+                    .orderOf(spread.id(), spread.order())
+                    .ifPresent(order -> plan.later.addAll(
+                            Namesakes.namesOfUnpriced(order, UnpricedCharges.onEitherSide(spread.id()))));
+        }
         step.reports().forEach(plan.reports::add);
         step.notes().forEach(note -> addNote(note, plan));
         if (notice instanceof Notice.Spread spread
@@ -280,9 +290,10 @@ final class Planner {
         };
         extras.details(charged, notice).forEach(details -> addNote(details, plan));
         if (notice instanceof Notice.Traded traded) {
-            spreads.of(charged.account())
-                    .orderOf(charged, traded.order())
-                    .ifPresent(order -> unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan)));
+            spreads.of(charged.account()).orderOf(charged, traded.order()).ifPresent(order -> {
+                unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan));
+                plan.later.addAll(Namesakes.namesOfUnpriced(order, List.of(charged)));
+            });
         }
         if (extras.flaw().isEmpty()) {
             return plan;
@@ -309,7 +320,7 @@ final class Planner {
         place.add(note);
     }
 
-    private static void addClaims(Input report, Meaning meaning, List<Input> notes) {
+    private static void addClaims(Input report, Meaning meaning, List<Input> before) {
         String instrument = switch (report) {
             case Execution fill -> fill.instrument();
             case ExecutionCorrection correction -> correction.instrument();
@@ -317,7 +328,7 @@ final class Planner {
         };
         String claims = meaning.claims().get(instrument);
         if (claims != null) {
-            notes.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
+            before.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
         }
     }
 

@@ -31,6 +31,8 @@ final class SpreadOrder {
     private final Map<ExecutionId, ExecutionId> bearers = new HashMap<>();
     private final Map<ExecutionId, FillTrace> summaries = new HashMap<>();
 
+    private final UnpricedNames names = new UnpricedNames();
+
     boolean hasSummary;
     boolean hasMarkedLeg;
     private boolean hasReport;
@@ -51,7 +53,7 @@ final class SpreadOrder {
             if (isSummary) {
                 summarised.putIfAbsent(leg.id(), leg);
             } else {
-                addReported(leg, trace.isLaterLeg());
+                addReported(leg, trace.isLaterLeg(), trace.isBooked());
             }
         }
         if (isSummary
@@ -59,6 +61,7 @@ final class SpreadOrder {
                 && trace.fills().isEmpty()) {
             unpriced.computeIfAbsent(secondOf(trace.timeNs()), _ -> new LinkedHashMap<>())
                     .put(trace.id(), trace);
+            names.addSummary(trace.id(), trace.timeNs());
             legsFor(trace).findFirst().ifPresent(leg -> give(trace, leg));
         }
     }
@@ -67,8 +70,11 @@ final class SpreadOrder {
         return !firstInstrument.isEmpty() && !firstInstrument.equals(leg.instrument());
     }
 
-    void addReported(Execution leg, boolean isLaterLeg) {
+    void addReported(Execution leg, boolean isLaterLeg, boolean isBooked) {
         hasReport = true;
+        if (isBooked && !reported.containsKey(leg.id())) {
+            names.addLeg(leg.id(), leg.timeNs());
+        }
         if (reported.putIfAbsent(leg.id(), leg) == null && !isLaterLeg && !isLaterLeg(leg)) {
             firstInstrument = leg.instrument();
             firstLegs
@@ -76,6 +82,11 @@ final class SpreadOrder {
                     .add(leg);
             waitingFor(leg).findFirst().ifPresent(summary -> give(summary, leg.id()));
         }
+    }
+
+    /** See {@link UnpricedNames}. Empty if a leg has the summary's ExecID already, as at some venues. */
+    Optional<UnpricedNames.Pair> unpricedPairOf(ExecutionId legOrSummary) {
+        return names.of(legOrSummary).filter(pair -> !reported.containsKey(pair.summary()));
     }
 
     boolean has(FillTrace trace) {
@@ -123,11 +134,11 @@ final class SpreadOrder {
                 .filter(summary -> isSameTime(summary.timeNs(), leg.timeNs()));
     }
 
-    private static long secondOf(long timeNs) {
+    static long secondOf(long timeNs) {
         return TimeUnit.NANOSECONDS.toSeconds(timeNs);
     }
 
-    private static Stream<Long> around(long timeNs) {
+    static Stream<Long> around(long timeNs) {
         return LongStream.rangeClosed(secondOf(timeNs) - 1, secondOf(timeNs) + 1)
                 .boxed();
     }

@@ -178,8 +178,9 @@ final class Amendments {
         return switch (kept.get(target)) {
             case null -> amendment instanceof Amendment.OfFill numbered ? adopt(numbered) : new Missing();
             case Kept.Orphan _, Kept.Upgrade _, Kept.Note _ -> new Missing();
-            case Kept.Link link
-            when namesASummary(target, link) -> new Unfit(target + " is a spread's summary: name each of its legs");
+            case Kept.Link _
+            when target instanceof ExecutionId id && otherNames.isOfSummary(id) ->
+                new Unfit(target + " is a spread's summary: name each of its legs");
             case Kept.Root root ->
                 checked(amendment, identities.toSave(bookings.fingerprint(root.original())), root, Rank.ORIGINAL);
             case Kept.Link link ->
@@ -187,13 +188,6 @@ final class Amendments {
                         ? checked(amendment, link.result(), root, link.rank())
                         : closed(link.root());
         };
-    }
-
-    private boolean namesASummary(ReportId target, Kept.Link link) {
-        return otherNames.areKnown()
-                && link.isAlias()
-                && target instanceof ExecutionId id
-                && !otherNames.legsOf(id).isEmpty();
     }
 
     private Target checked(Amendment amendment, long fingerprint, Kept.Root root, Rank rank) {

@@ -44,18 +44,27 @@ record OtherNames(Sections state) {
         return day != tradeDay && day >= earliest && day <= ownDay + ExecutionId.MOST_DAYS_AHEAD;
     }
 
-    /** The trades with this ExecID, account, side and time under other dates. */
+    /** The trades that have this ExecID as any of their names, and this account, side and time, under other dates. */
     List<Kept.Root> onOtherDates(ExecutionId id, long timeNs) {
         List<Kept.Root> found = new ArrayList<>();
         for (long day : state.reports.days()) {
-            if (areKnown()
-                    && isOtherDate(day, id.tradeDate().toEpochDay(), timeNs)
-                    && state.reports.get(id.onDay(day)) instanceof Kept.Root root
-                    && isSameTime(root.original().timeNs(), timeNs)) {
+            Kept.Root root = areKnown() && isOtherDate(day, id.tradeDate().toEpochDay(), timeNs)
+                    ? state.reports.rootOf(id.onDay(day))
+                    : null;
+            if (root != null && isSameTime(root.original().timeNs(), timeNs)) {
                 found.add(root);
             }
         }
         return found;
+    }
+
+    /** Whether a name that is to be given to this trade is that of another of its time that stands, which is then likely the same. */
+    boolean isAnothersOnOtherDate(ExecutionId name, Kept.Link trade) {
+        return !OrderFill.isMadeUp(name.execId())
+                && state.reports.get(trade.root()) instanceof Kept.Root own
+                && onOtherDates(name, own.original().timeNs()).stream()
+                        .anyMatch(other -> other.booked() != null
+                                && !other.original().id().equals(own.original().id()));
     }
 
     static boolean isSameTime(long oneNs, long otherNs) {
@@ -70,7 +79,15 @@ record OtherNames(Sections state) {
                 : legs;
     }
 
-    List<Trade> legsOf(ExecutionId summary) {
+    /** Whether it stands for all a spread's legs on its side, though it is kept as a name of one. */
+    boolean isOfSummary(ExecutionId id) {
+        return areKnown()
+                && state.reports.get(id) instanceof Kept.Link link
+                && link.isAlias()
+                && (!legsOf(id).isEmpty() || has(id.derived(OrderFill.LEG_OF_UNPRICED)));
+    }
+
+    private List<Trade> legsOf(ExecutionId summary) {
         KeptReports kept = state.reports;
         List<Trade> legs = new ArrayList<>();
         for (int leg = 1; leg <= ExecutionId.MOST_LEGS; leg++) {

@@ -149,8 +149,12 @@ public final class Reports {
         return Verdict.refused("trade date " + id.tradeDate() + " is too old: " + ExecutionId.SAVED_BEFORE);
     }
 
-    /** Whatever else is said under this date then finds the trade. */
+    /** Whatever else is said under this date then finds the trade. But a summary's bust must not find just one leg. */
     private void keepOtherDate(ExecutionId id, Kept.Root trade) {
+        ExecutionId first = (ExecutionId) trade.original().id();
+        if (otherNames.isOfSummary(id.onDay(first.tradeDate().toEpochDay()))) {
+            return;
+        }
         try {
             kept.requireRoom(id);
         } catch (InvalidInputException nothingMoreIsTaken) {
@@ -328,6 +332,9 @@ public final class Reports {
             return isHint || (before != null && before.root().equals(link.root()))
                     ? Verdict.DUPLICATE
                     : repeats.conflict(alias.id(), alias);
+        }
+        if (otherNames.isAnothersOnOtherDate(alias.id(), link)) {
+            return repeats.conflict(alias.id(), alias);
         }
         kept.requireRoom(alias.id());
         kept.put(alias.id(), link);

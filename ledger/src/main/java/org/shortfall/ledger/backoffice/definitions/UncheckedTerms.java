@@ -1,7 +1,10 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.core.Verdict;
@@ -54,13 +57,19 @@ public record UncheckedTerms(Sections state) {
         List<AccountDoubts.Open> claims = state.doubts.onAccounts.allOf(account).stream()
                 .filter(doubt -> doubt.position() < waiting.position() && isClaimOf(doubt.awaited(), instrument.get()))
                 .toList();
-        if (!claims.isEmpty()
-                && state.suspense
-                        .inputsOf(account)
-                        .map(UncheckedTerms::instrumentOf)
-                        .noneMatch(instrument::equals)) {
-            claims.forEach(this::end);
+        if (claims.isEmpty()) {
+            return;
         }
+        boolean othersWait = state.suspense
+                .inputsOf(account)
+                .map(UncheckedTerms::instrumentOf)
+                .anyMatch(instrument::equals);
+        // Each FIX report has its own. The oldest of those alike stands for the rest, which an older row could not end.
+        Set<Awaited> kept = new HashSet<>();
+        claims.stream()
+                .sorted(Comparator.comparingLong(AccountDoubts.Open::position))
+                .filter(claim -> !(othersWait && kept.add(claim.awaited())))
+                .forEach(this::end);
     }
 
     private static boolean isClaimOf(@Nullable Awaited awaited, String instrument) {
