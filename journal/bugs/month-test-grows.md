@@ -7,3 +7,18 @@
 - **Test.** `MonthIT`.
 - **What failed.** I first blamed the distance between checkpoints, which grew with the leader's lag. It now follows what is proposed, but that changed nothing here.
 - **Cost.** With under 2 GiB of heap, a peer that is a little behind needs a snapshot sooner. Each busy worker holds 1 MiB from its first burst.
+
+## It failed once more, by 19 KB
+
+That run was not seen again. In nine nodes' months the heap grew by 2.1 to 3.3 MiB, and heap dumps showed no leak:
+
+| What | Growth | Its bound |
+|---|---|---|
+| The names of forgotten contracts | 1.0 MiB, always | 65,536 names |
+| The stream's history | About 0.5 MiB | Its length |
+| `Shelves.spare` | 0.2 to 1.3 MiB, by whether a worker had yet packed a shelf in place | One and a half shelves for each worker |
+| The shelves, pages of instruments, and the cache of identities' pages | The rest | The instruments that are kept, and the cache's size |
+
+- **Fix.** Only a shelf of 512 KiB or more keeps a spare. A smaller one is copied to a new array, which dies young. Twelve nodes then grew by 2.3 to 3.1 MiB, and the dumps showed no spare growing. The test is unchanged.
+- **What failed.** With the bound at 128 KiB the test's shelves still kept spares, and one node grew by 3.8 MiB.
+- **Left.** The mean hardly moved, and so few runs can't show that the failure is gone. The cost in speed was not measured.
