@@ -12,8 +12,7 @@
 A recovery on a fast clock, and then another from a backup that is older than the first, had the lower numbers and so the old fault.
 
 - **Fix:** A batch's number names its recovery, and each shard keeps the recoveries after which it has taken a batch. The first batch of any other is taken, however low its number.
-  A receipt speaks only for the recovery of the batch that it answers, and a caller's wait for the batch asks the same question.
+  A receipt speaks only for the recovery of the batch that it answers, and a caller's wait for the batch and a node's check for `shard_behind` ask the same question.
 - **Test:** `RecoveredBatchesTest`: `andThoughALostRecoverysClockWasFast`, and `noReceiptThenClearsABatchThatWasNotTakenAndNoneIsTakenTwice`.
 - **Wrong ways:** Renumbering the outbox when a shard is found to be ahead lets a third shard take a batch twice. Starting the count afresh with the receipts unchanged lets an old receipt clear the new outbox.
 - **Cost:** A few bytes for each recovery. Batches from before a recovery that are still in the outbox are sent once more after a change of leader.
-- **Left:** In that state a node does not say `shard_behind` until its shard has taken the first new batch. The caller is not answered `saved` before then.

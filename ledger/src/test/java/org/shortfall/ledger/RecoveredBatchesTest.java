@@ -47,12 +47,16 @@ class RecoveredBatchesTest {
         List<Carried> outbox =
                 recovered.first.rig.ledger.propagation().toSend(0).toList();
         Rig other = lost.second.rig;
+        long accepted = outbox.getLast().number();
+        assertThat(other.ledger.propagation().takenTowards(1, accepted)).isZero();
 
         assertThat(other.apply(outbox.get(0)).number()).isEqualTo(outbox.get(0).number());
         assertThat(other.apply(outbox.get(2)).number()).isLessThan(outbox.get(1).number());
         outbox.forEach(batch -> assertThat(other.apply(batch).number()).isEqualTo(batch.number()));
         assertThat(lost.second.listing("X").terms())
                 .isEqualTo(recovered.first.listing("X").terms());
+
+        assertThat(other.ledger.propagation().takenTowards(1, accepted)).isEqualTo(accepted);
 
         Rig restarted = Rig.restored(1, other.snapshot().chunks, 1, 1);
         outbox.forEach(batch -> assertThat(restarted.apply(batch).outcomes()).containsOnly(Outcome.DUPLICATE));

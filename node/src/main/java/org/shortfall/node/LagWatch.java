@@ -3,6 +3,7 @@ package org.shortfall.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -95,7 +96,7 @@ final class LagWatch implements AutoCloseable {
                 .filter(other -> other != shard)
                 .mapToObj(other -> client.query(
                                 other,
-                                new Query.Propagation(lag.taken(other).orElse(Long.MAX_VALUE)),
+                                new Query.Propagation(takenFrom(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)
                         .thenAccept(status -> heard.put(other, status.value())))
                 .toArray(CompletableFuture<?>[]::new);
@@ -118,6 +119,11 @@ final class LagWatch implements AutoCloseable {
         lag.setMayLackAnything(isUnheard);
     }
 
+    private OptionalLong takenFrom(int other) {
+        PropagationStatus status = heard.get(other);
+        return status == null ? lag.taken(other) : lag.taken(other, status.accepted());
+    }
+
     private boolean isUnheard() {
         return shard != FirmOrder.DECIDING_SHARD && !heard.containsKey(FirmOrder.DECIDING_SHARD);
     }
@@ -126,7 +132,7 @@ final class LagWatch implements AutoCloseable {
     private List<PropagationStatus> ahead() {
         return heard.entrySet().stream()
                 .filter(other ->
-                        lag.taken(other.getKey()).orElse(0) < other.getValue().accepted())
+                        takenFrom(other.getKey()).orElse(0) < other.getValue().accepted())
                 .map(Map.Entry::getValue)
                 .toList();
     }

@@ -52,6 +52,14 @@ public final class PropagationLag {
                 : OptionalLong.of(ledger.propagation().taken(origin));
     }
 
+    /** The same, in the history in which that shard has accepted so much. */
+    public OptionalLong taken(int origin, long accepted) {
+        Ledger ledger = progress.readable();
+        return ledger == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(ledger.propagation().takenTowards(origin, accepted));
+    }
+
     /** Makes stale the answers that use these instruments, in place of those that were doubted before. */
     public synchronized void doubt(List<String> instruments) {
         Ledger ledger = progress.latest();

@@ -78,6 +78,12 @@ public final class Propagation implements Section {
         return (recovery == 0 || heard.contains(new Heard(origin, recovery))) && batch <= taken(origin);
     }
 
+    /** How far this shard has taken the history that has this batch: not at all, if its own number is of a lost one. */
+    public long takenTowards(int origin, long batch) {
+        long taken = taken(origin);
+        return taken < batch || has(origin, batch) ? taken : 0;
+    }
+
     /** How far the origin may count its outbox as taken. A number from after another recovery may not be one of its own. */
     public long receiptFor(Carried batch) {
         long taken = taken(batch.origin());
