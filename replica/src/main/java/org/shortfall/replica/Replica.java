@@ -45,6 +45,7 @@ import org.shortfall.replica.applying.Ledgers;
 import org.shortfall.replica.applying.WarmUp;
 import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.files.Forks;
+import org.shortfall.replica.files.HungReads;
 import org.shortfall.replica.files.JournalWriter;
 import org.shortfall.replica.files.Recovered;
 import org.shortfall.replica.files.SequencerHost;
@@ -117,6 +118,7 @@ public final class Replica {
     private final FillIndex index;
     private final Remaker remaker;
     private final FileWait fileWait = new FileWait();
+    private final HungReads hungReads = new HungReads();
     private final Applier applier;
     private final Disputes disputes;
     private final StateHashes hashes;
@@ -366,7 +368,7 @@ public final class Replica {
         if (heartbeatDue) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.applyThread().execute(stream::heartbeat);
-            progress.setHungRead(folder.hasHungRead());
+            progress.setHungRead(hungReads.isAny(folder.oldestRead(), nowNs));
             taker.review(room.wantsEarlySnapshots());
             disputes.review(nowNs, sequencer::mayRestart).ifPresent(this::replayUpTo);
         }

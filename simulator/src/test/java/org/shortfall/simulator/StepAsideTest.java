@@ -6,8 +6,8 @@ import static org.shortfall.simulator.TextIdentitiesTest.files;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,18 +37,19 @@ class StepAsideTest {
     void soDoesOneWhoseReadHangsOnAnotherThreadUntilItEnds() {
         play(s -> {
             s.clientsUse(s.b, s.c);
-            s.a.disk.setLongestRead(Duration.ofSeconds(9));
-            s.run(2000);
+            for (int read = 1; read <= 2; read++) {
+                s.a.disk.setOldestRead(OptionalLong.of(read));
+                s.run(9000);
+            }
             assertThat(s.a.leads()).isTrue();
 
-            s.a.disk.setLongestRead(Duration.ofSeconds(10));
-            s.run(2000);
+            s.run(3000);
             assertThat(s.a.leads()).isFalse();
             assertThat(s.a.isServing()).isFalse();
             assertThat(s.simulation.status(s.a).explanation()).contains("a read of its data folder hangs");
             s.expectAcknowledgements();
 
-            s.a.disk.setLongestRead(Duration.ZERO);
+            s.a.disk.setOldestRead(OptionalLong.empty());
             s.simulation.await("it to serve", s.a::isServing);
         });
     }
@@ -57,14 +58,14 @@ class StepAsideTest {
     void aShardWhoseReadsAllHangStillElectsALeaderAndSaves() {
         play(s -> {
             s.clientsUse(s.b, s.c);
-            s.simulation.machines.forEach(machine -> machine.disk.setLongestRead(Duration.ofSeconds(10)));
-            s.run(500);
+            s.simulation.machines.forEach(machine -> machine.disk.setOldestRead(OptionalLong.of(1)));
+            s.run(10_500);
             s.a.kill();
             s.simulation.await("a leader", () -> s.b.leads() || s.c.leads());
             Venue venue = new Venue(1, s.b, s.simulation.timeline).send(1000, 500);
             s.simulation.await("the fills", () -> venue.answeredFills() == 1000);
 
-            s.simulation.machines.forEach(machine -> machine.disk.setLongestRead(Duration.ZERO));
+            s.simulation.machines.forEach(machine -> machine.disk.setOldestRead(OptionalLong.empty()));
             s.a.start();
         });
     }

@@ -1,7 +1,7 @@
 package org.shortfall.storage;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,8 +13,6 @@ import org.shortfall.storage.identities.SegmentFile;
  * the snapshots, {@link #trim()} and the journal's background work to one other.
  */
 public final class DataFolder implements AutoCloseable {
-    private static final Duration READ_HANGS_AFTER = Duration.ofSeconds(10);
-
     static final String FILL_INDEX = "fill-index";
 
     private final Disk disk;
@@ -109,9 +107,9 @@ public final class DataFolder implements AutoCloseable {
         return BackupMarker.isUntraced(disk);
     }
 
-    /** Whether a read has been under way for far longer than a sound disk takes, however busy. Any thread may ask. */
-    public boolean hasHungRead() {
-        return disk.longestRead().compareTo(READ_HANGS_AFTER) >= 0;
+    /** See {@link Disk#oldestRead}. Any thread may ask. */
+    public OptionalLong oldestRead() {
+        return disk.oldestRead();
     }
 
     /** Call when a start finds the folder sound. */

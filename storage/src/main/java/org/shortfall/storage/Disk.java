@@ -1,7 +1,7 @@
 package org.shortfall.storage;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One folder of files. Creating, renaming and deleting are durable only after {@link #syncFolder()}. Any failure
@@ -44,9 +44,9 @@ public interface Disk {
         return false;
     }
 
-    /** How long the slowest read that is under way here, or in a subfolder, has taken so far. It never blocks. */
-    default Duration longestRead() {
-        return Duration.ZERO;
+    /** The serial number of the oldest read that is under way here, or in a subfolder. It never blocks. */
+    default OptionalLong oldestRead() {
+        return OptionalLong.empty();
     }
 
     /** A claim on a folder. It also ends with the process. */

@@ -17,11 +17,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** A folder of real files. */
@@ -37,11 +37,11 @@ public final class FileDisk implements Disk {
     private final Path folder;
     private final boolean writable;
 
-    /** When each thread that is reading began to. Subfolders share it. */
-    private final Map<Thread, Long> readingSinceNs;
+    /** Subfolders share it. */
+    private final Reads reads;
 
-    private FileDisk(Path folder, boolean writable, Map<Thread, Long> readingSinceNs) {
-        this.readingSinceNs = readingSinceNs;
+    private FileDisk(Path folder, boolean writable, Reads reads) {
+        this.reads = reads;
         this.folder = folder;
         this.writable = writable;
     }
@@ -49,7 +49,7 @@ public final class FileDisk implements Disk {
     /** Opens a folder. One that is missing is created, for its owner alone. */
     public static FileDisk open(Path folder) {
         createDurably(folder.toAbsolutePath());
-        return new FileDisk(folder, true, new ConcurrentHashMap<>());
+        return new FileDisk(folder, true, new Reads(new AtomicLong(), ConcurrentHashMap.newKeySet()));
     }
 
     /** Opens a folder, which a running node may be using, without changing anything in it. */
@@ -57,7 +57,7 @@ public final class FileDisk implements Disk {
         if (!Files.isDirectory(folder)) {
             throw new StorageException("There is no folder " + folder);
         }
-        return new FileDisk(folder, false, new ConcurrentHashMap<>());
+        return new FileDisk(folder, false, new Reads(new AtomicLong(), ConcurrentHashMap.newKeySet()));
     }
 
     @Override
@@ -114,15 +114,12 @@ public final class FileDisk implements Disk {
     @Override
     public Disk subfolder(String name) {
         FileDisk opened = writable ? open(folder.resolve(name)) : readOnly(folder.resolve(name));
-        return new FileDisk(opened.folder, writable, readingSinceNs);
+        return new FileDisk(opened.folder, writable, reads);
     }
 
     @Override
-    public Duration longestRead() {
-        long nowNs = System.nanoTime();
-        return Duration.ofNanos(readingSinceNs.values().stream()
-                .mapToLong(sinceNs -> nowNs - sinceNs)
-                .reduce(0, Math::max));
+    public OptionalLong oldestRead() {
+        return reads.underWay.stream().mapToLong(Long::longValue).min();
     }
 
     @Override
@@ -191,7 +188,7 @@ public final class FileDisk implements Disk {
     }
 
     private RealFile openFile(Path file, OpenOption... options) {
-        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)), readingSinceNs);
+        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)), reads);
     }
 
     private static void run(String verb, Path path, IoAction action) {
@@ -213,6 +210,8 @@ public final class FileDisk implements Disk {
         }
     }
 
+    private record Reads(AtomicLong begun, Set<Long> underWay) {}
+
     private interface IoCall<T> {
         T call() throws IOException;
     }
@@ -221,7 +220,7 @@ public final class FileDisk implements Disk {
         void run() throws IOException;
     }
 
-    private record RealFile(Path path, FileChannel channel, Map<Thread, Long> readingSinceNs) implements DiskFile {
+    private record RealFile(Path path, FileChannel channel, Reads reads) implements DiskFile {
         @Override
         public long size() {
             return call("measure", path, channel::size);
@@ -229,11 +228,12 @@ public final class FileDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) {
-            readingSinceNs.put(Thread.currentThread(), System.nanoTime());
+            Long serial = reads.begun.incrementAndGet();
+            reads.underWay.add(serial);
             try {
                 run("read", path, () -> BadSectors.read(channel::read, this::size, offset, into));
             } finally {
-                readingSinceNs.remove(Thread.currentThread());
+                reads.underWay.remove(serial);
             }
         }
 

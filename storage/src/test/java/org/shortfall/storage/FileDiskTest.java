@@ -24,13 +24,13 @@ class FileDiskTest {
                     file.read(0, bytes.clear());
                 }
             });
-            while (disk.longestRead().isZero()) {
+            while (disk.oldestRead().isEmpty()) {
                 Thread.sleep(1);
             }
             isSeen.set(true);
             reads.join();
         }
 
-        assertThat(disk.longestRead()).isZero();
+        assertThat(disk.oldestRead()).isEmpty();
     }
 }

@@ -1,10 +1,10 @@
 package org.shortfall.storage;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ public final class SimulatedDisk implements Disk {
     private boolean failNextSync;
     private boolean locked;
     private int process;
-    private Duration longestRead = Duration.ZERO;
+    private OptionalLong oldestRead = OptionalLong.empty();
 
     /** Only a sync of the folder in which it was made makes a change durable. A subfolder is a prefix of names. */
     private record Change(String folder, Consumer<Map<String, SimulatedFile>> effect) {}
@@ -34,13 +34,13 @@ public final class SimulatedDisk implements Disk {
     }
 
     /** It only says so: the caller holds up the thread. */
-    public void setLongestRead(Duration duration) {
-        longestRead = duration;
+    public void setOldestRead(OptionalLong serial) {
+        oldestRead = serial;
     }
 
     @Override
-    public Duration longestRead() {
-        return longestRead;
+    public OptionalLong oldestRead() {
+        return oldestRead;
     }
 
     /** How many creates, writes, syncs, renames and deletes there have been. */
