@@ -25,10 +25,13 @@ import org.shortfall.protocol.Watermark;
 /** Checks this site's feed messages and passes on the ticks of defined instruments. */
 final class FeedIntake {
     /**
-     * A correction that no copy saw being made is dated this late, so the journal keeps the doubt through any restart. Half of it
-     * counts, as a publisher may have dated the same tick a little later before its own restart.
+     * A correction that no copy saw being made is dated this late, so the journal keeps the doubt through any restart. A feed with a
+     * finer clock can give a tick such a date too, so the range is narrow and has no round number.
      */
-    private static final long UNPROVEN_NS = 600;
+    private static final long UNPROVEN_NS = 611;
+
+    /** A publisher may have dated the same tick a little later before its own restart. */
+    private static final long LATEST_UNPROVEN_NS = 619;
 
     static final int MAX_HELD_TICKS = 250_000;
 
@@ -211,7 +214,7 @@ final class FeedIntake {
     }
 
     private static boolean isUnproven(long sourceNs, long journaledNs) {
-        return Corrections.mayDate(sourceNs, journaledNs) && journaledNs - sourceNs >= UNPROVEN_NS / 2;
+        return journaledNs >= sourceNs + UNPROVEN_NS && journaledNs <= sourceNs + LATEST_UNPROVEN_NS;
     }
 
     /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */

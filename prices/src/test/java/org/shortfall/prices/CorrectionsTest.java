@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -160,6 +161,35 @@ class CorrectionsTest {
         shard.time.runMs(400);
         assertThat(mark()).isEqualTo(95);
         assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 8})
+    void soItDoesIfThePublisherHadDatedThePriceAndRestartsToo(long datedLaterNs) {
+        live.clear(A);
+        publish(C, false, tick(100, datedLaterNs));
+        restart(C, tick(90, datedLaterNs));
+        restart(C, tick(90, 0));
+
+        assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 300, 600, 610, 620, 700, 999})
+    void anImageInMicrosecondsOfATickInNanosecondsIsFresh(long remainderNs) {
+        live.clear(A);
+        publish(C, false, tick(100, remainderNs));
+        restart(C, tick(100, 0));
+
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a time in nanoseconds can be just that of a doubted correction",
+            withExceptions = AssertionError.class)
+    void soItIsWhateverTheNanoseconds() {
+        anImageInMicrosecondsOfATickInNanosecondsIsFresh(611);
     }
 
     @Test
