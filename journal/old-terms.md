@@ -20,4 +20,4 @@ An instrument from before the upgrade has an unknown past, so [the first cut of 
 
 What is left has no sign: rows that only change terms, and whole rows that replace each other at one opening price. Both are how a desk raises a rate and lowers it again.
 
-The flag ends when the term changes again, unless that row has the sign too and does not put back what the first displaced. So loading today's file again ends it, and loading another old one does not.
+The flag ends when the term changes again, unless that row has the sign too and does not put back what the first displaced. So loading today's file again ends it, and loading another old one does not, [even if it follows the price](bugs/second-old-file-ends-flag.md) from the first.

@@ -6,4 +6,4 @@
 - **Fix:** When a price is replaced, each term that has ever changed is noted with it. A term's first value needs no note: it stood with every price that was first replaced before it was.
 - **Test:** `OldTermsTest.aTermThatComesAndGoesIsOldOnlyBesideACloseThatItStoodWith`.
 - **Dropped:** Excusing every `liquid_quantity` beside a new price. An old file would then undo a desk's cut of it with no flag.
-- **Cost:** A day's row takes one more of the 65,536 keys for each term that has changed before. A day whose close and volume are both an earlier day's is that day's row, byte for byte, and is still flagged.
+- **Cost:** A day's row takes one more key for each term that has changed before, which [crowded out others](daily-file-crowds-out-old-terms.md) at first. A day whose close and volume are both an earlier day's is that day's row, byte for byte, and is still flagged.

@@ -158,6 +158,41 @@ class OldTermsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"4900 18375", "4950 18560", "5020 12550"})
+    void aMarginThatFollowsThePriceFromAnOldFilesEndsTheFlagOnlyIfItIsNotOld(String last) {
+        String row = "F kind=future multiplier=50 price=%d contract_margin=%d";
+        save(row.formatted(5000, 12500));
+        desk.send(new OpeningPosition("A", "", "F", Quantity.of(1), Desk.price("5000")));
+        save(row.formatted(5040, 12600), row.formatted(4900, 18375), row.formatted(5000, 12500));
+        restart(desk);
+
+        save(row.formatted(5040, 12600));
+        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
+
+        save("F kind=future multiplier=50 price=" + last.replace(" ", " contract_margin="));
+        assertThat(doubts(desk, "A")).doesNotContain(OLD_TERMS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "long_rate=0.25, long_rate=0.5, liquid_quantity=5000, liquid_quantity=4902",
+        "long_rate=0.25, long_rate=0.5, liquid_quantity=5000, liquid_quantity=9000",
+        "liquid_quantity=900, liquid_quantity=9, liquid_quantity=5000, liquid_quantity=4902"
+    })
+    void aLargeDailyFileCrowdsOutNoReplacedTerm(String old, String changed, String first, String second) {
+        String file = "X kind=stock price=49 " + old;
+        save(file, "X kind=stock price=48 " + old);
+        saveManyStocks("price=50 " + first);
+        save("X " + changed);
+        saveManyStocks("price=51 " + second);
+        restart(desk);
+
+        save(file);
+
+        assertThat(doubts(desk, "A")).containsExactly(OLD_TERMS);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "51:6 52:5 53:7 51:5, false",
         "51:6 52:5 53:7 54:6 55:8 53:6, false",
@@ -313,6 +348,10 @@ class OldTermsTest {
         for (String row : rows) {
             assertThat(desk.send(terms(row))).as(row).isEqualTo(SAVED);
         }
+    }
+
+    private void saveManyStocks(String terms) {
+        IntStream.range(0, 40_000).forEach(stock -> save("S" + stock + " kind=stock " + terms));
     }
 
     private void split(int earlier) {

@@ -215,6 +215,8 @@ public final class Sections {
         sections.put(Part.GAPS_IN_TERMS, gapsInTerms);
         sections.put(Part.REPLACED_RATES, replacedRates.rows);
         sections.put(Part.PAST_ROWS, replacedRates.pastRows);
+        sections.put(Part.PAST_SIZES, replacedRates.pastSizes);
+        sections.put(Part.REPLACED_VOLUMES, replacedRates.volumes);
         sections.put(Part.OPENED_PREMIUMS, prices.premiums.doubted);
         sections.put(Part.BOOKED_DELIVERIES, delivered);
         sections.put(Part.REDEFINED_TERMS, prices.redefinedHoldings);

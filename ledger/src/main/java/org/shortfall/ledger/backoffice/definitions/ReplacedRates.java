@@ -29,8 +29,11 @@ public final class ReplacedRates {
     /** A day's file has new ones with each price, and they often come round again together. */
     private static final Set<String> MARKET_DATA = Set.of("volatility", "yield", "interest_rate");
 
-    /** These do so too where they are worked out from the price. */
-    private static final Set<String> SIZES = Set.of("contract_margin", "liquid_quantity");
+    private static final String LIQUID_QUANTITY = "liquid_quantity";
+
+    /** These do so too where they are worked out from the price. Each has its value for an instrument that has none. */
+    private static final Map<String, Long> SIZES =
+            Map.of("contract_margin", 0L, LIQUID_QUANTITY, Instrument.ALWAYS_LIQUID);
 
     /** How far rounding may take a size's move from its price's. A margin that an exchange raises moves further. */
     private static final double ROUNDING = 0.02;
@@ -60,6 +63,12 @@ public final class ReplacedRates {
      */
     public final RecentKeys pastRows = new RecentKeys();
 
+    /** The sizes that stood with each replaced price. They are all that is kept of a size that follows its price. */
+    public final RecentKeys pastSizes = new RecentKeys();
+
+    /** The keys of replaced liquid quantities, which a day's file may change for every stock. */
+    public final RecentKeys volumes = new RecentKeys();
+
     /**
      * An instrument with its opening price, or an account with 0, and its terms by column.
      *
@@ -85,6 +94,11 @@ public final class ReplacedRates {
         /** Its value is the fingerprint of the term that a doubted row displaced. */
         long doubtKey(String column) {
             return columnKey(DISPLACED, column);
+        }
+
+        boolean hasSize(String column) {
+            Long none = SIZES.get(column);
+            return none != null && number(column) != none;
         }
 
         long number(String column) {
@@ -203,19 +217,20 @@ public final class ReplacedRates {
         boolean isEdit = isWhole && old.price == given.price;
         long position = state.progress.position();
         for (String column : changed) {
-            if (old.price != given.price && MARKET_DATA.contains(column)) {
+            if (followsThePrice(old, given, column)) {
                 continue;
             }
-            if (!rows.has(old.columnKey(CHANGED, column))) {
-                rows.put(old.keyAtAnyPrice(ORIGINAL, column), position);
+            RecentKeys changes = changesOf(column);
+            if (!changes.has(old.columnKey(CHANGED, column))) {
+                changes.put(old.keyAtAnyPrice(ORIGINAL, column), position);
             }
-            rows.put(old.columnKey(CHANGED, column), position);
-            rows.put(old.keyAtAnyPrice(LAST_REPLACED, column), position);
-            if (!followsThePrice(old, given, column) && !(isEdit && rows.has(old.key(EDITED, column)))) {
-                rows.put(old.key(REPLACED, column), position);
+            changes.put(old.columnKey(CHANGED, column), position);
+            changes.put(old.keyAtAnyPrice(LAST_REPLACED, column), position);
+            if (!isEdit || !changes.has(old.key(EDITED, column))) {
+                changes.put(old.key(REPLACED, column), position);
             }
             if (isEdit) {
-                rows.put(given.key(EDITED, column), position);
+                changes.put(given.key(EDITED, column), position);
             }
         }
         if (old.price != given.price) {
@@ -223,14 +238,20 @@ public final class ReplacedRates {
         }
     }
 
-    /** A term that has never changed needs no key: it stood with every price until it does. */
+    private RecentKeys changesOf(String column) {
+        return column.equals(LIQUID_QUANTITY) ? volumes : rows;
+    }
+
+    /** But for a size, a term that has never changed needs no key: it stood with every price until it does. */
     private void notePastPrice(Row old, long position) {
         long firstReplaced = pastRows.timeNs(old.priceKey());
         pastRows.put(old.priceKey(), firstReplaced == RecentKeys.ABSENT ? position : firstReplaced);
         for (String column : old.terms.keySet()) {
-            if (!MARKET_DATA.contains(column)
-                    && rows.has(old.columnKey(CHANGED, column))
-                    && !rows.has(old.key(REPLACED, column))) {
+            if (old.hasSize(column)) {
+                pastSizes.put(old.key(STOOD, column), position);
+            } else if (!MARKET_DATA.contains(column)
+                    && changesOf(column).has(old.columnKey(CHANGED, column))
+                    && !changesOf(column).has(old.key(REPLACED, column))) {
                 pastRows.put(old.key(STOOD, column), position);
             }
         }
@@ -244,7 +265,9 @@ public final class ReplacedRates {
         boolean endedAny = false;
         for (String column : changed) {
             long key = given.doubtKey(column);
-            String sign = isWhole && !followsThePrice(old, given, column) ? signOfAge(old, given, column) : null;
+            // To follow the price from a doubted row shows nothing, as the next old file does so too.
+            boolean isExcused = !rows.has(key) && followsThePrice(old, given, column);
+            String sign = isWhole && !isExcused ? signOfAge(old, given, column) : null;
             if (sign == null || rows.timeNs(key) == given.fingerprint(column)) {
                 endedAny |= rows.remove(key);
             } else {
@@ -269,13 +292,18 @@ public final class ReplacedRates {
 
     /** The position at which this row's term was replaced, if it has ever stood together with its opening price. */
     private long replacedAt(Row old, Row given, String column) {
+        RecentKeys changes = changesOf(column);
+        long lastReplaced = changes.timeNs(given.keyAtAnyPrice(LAST_REPLACED, column));
+        long sizeStoodUntil = pastSizes.timeNs(given.key(STOOD, column));
+        if (sizeStoodUntil != RecentKeys.ABSENT) {
+            return Math.max(sizeStoodUntil, lastReplaced);
+        }
         long priceReplaced = pastRows.timeNs(given.priceKey());
         boolean outlastedThePrice = old.price != given.price
                 && priceReplaced != RecentKeys.ABSENT
-                && (priceReplaced <= rows.timeNs(given.keyAtAnyPrice(ORIGINAL, column))
+                && (priceReplaced <= changes.timeNs(given.keyAtAnyPrice(ORIGINAL, column))
                         || pastRows.has(given.key(STOOD, column)));
-        return rows.timeNs(
-                outlastedThePrice ? given.keyAtAnyPrice(LAST_REPLACED, column) : given.key(REPLACED, column));
+        return outlastedThePrice ? lastReplaced : changes.timeNs(given.key(REPLACED, column));
     }
 
     /**
@@ -302,14 +330,14 @@ public final class ReplacedRates {
     private static boolean followsThePrice(Row old, Row given, String column) {
         if (old.price == given.price) {
             return false;
-        } else if (!SIZES.contains(column)) {
+        } else if (!SIZES.containsKey(column)) {
             return MARKET_DATA.contains(column);
         }
         double ofPrice = move(old.price, given.price);
         double ofSize = move(old.number(column), given.number(column));
         double slack = Math.min(Math.abs(ofPrice), ROUNDING);
         return Math.abs(ofSize - ofPrice) <= slack
-                || (column.equals("liquid_quantity") && Math.abs(ofSize + ofPrice) <= slack);
+                || (column.equals(LIQUID_QUANTITY) && Math.abs(ofSize + ofPrice) <= slack);
     }
 
     /** The change in size, as a share of the larger. They differ. */
@@ -338,7 +366,7 @@ public final class ReplacedRates {
         terms.put("max_move", String.valueOf(rates.ownMaxMove()));
         terms.put("leverage", String.valueOf(rates.leverage()));
         terms.put("contract_margin", String.valueOf(instrument.contractMargin()));
-        terms.put("liquid_quantity", String.valueOf(instrument.liquidQuantity()));
+        terms.put(LIQUID_QUANTITY, String.valueOf(instrument.liquidQuantity()));
         terms.put("expiry", String.valueOf(instrument.expiry()));
         terms.put("class", String.valueOf(risk.riskClass()));
         terms.put("group", String.valueOf(risk.group()));
