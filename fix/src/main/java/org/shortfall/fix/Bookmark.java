@@ -46,7 +46,7 @@ record Bookmark(
                 saved.unprovenSkip());
     }
 
-    SessionBookmark toJournaled() {
+    SessionBookmark toJournaled(int skippedBefore) {
         return new SessionBookmark(
                 firstMissing,
                 next,
@@ -56,7 +56,8 @@ record Bookmark(
                 answersProbes,
                 resendsReports,
                 unprovenSkip,
-                landmark.trade());
+                landmark.trade(),
+                skippedBefore);
     }
 
     /** The same, but not past this message. */

@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +59,7 @@ final class DropCopy implements AutoCloseable {
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save, scheduler);
         receiver = new FixReceiver(
-                new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>(), scheduler), node);
+                new Link.Parts(config, engine, store, pipeline, reporter, counts, new Unreadable(), scheduler), node);
     }
 
     Session session() {

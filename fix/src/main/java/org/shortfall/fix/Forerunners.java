@@ -163,6 +163,12 @@ final class Forerunners {
         takeUp(each -> each.bookmark.landmark().equals(report));
     }
 
+    /** Whether the counterparty may have sent reports of which this node knows none, as before an upgrade and at another node. */
+    boolean isBlind() {
+        return basis == null
+                || !(basis.bookmark.landmark().isKnown() || (basis.connection == Earlier.FROM_FILE && basis.isOpen()));
+    }
+
     boolean isProved() {
         return isProved;
     }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -54,7 +53,7 @@ final class Link {
             Pipeline pipeline,
             Reporter reporter,
             FixMetrics counts,
-            Map<Integer, Integer> garbledCopies,
+            Unreadable unreadable,
             Scheduler scheduler) {}
 
     final FixConnection from;
@@ -72,6 +71,10 @@ final class Link {
 
     private Resends resends = new Resends();
     private int latestLogon;
+
+    /** The lowest number of a report or of its Logon, or zero unless it is {@linkplain Forerunners#isBlind blind}. */
+    private int firstShown;
+
     private long passedNs;
     private long wholeNs;
     private OptionalLong provedNs = OptionalLong.empty();
@@ -95,8 +98,9 @@ final class Link {
         early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message, from.clearance())));
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
-        numbering = new Numbering(forerunners.start(), parts.garbledCopies, new Findings());
+        numbering = new Numbering(forerunners.start(), parts.unreadable, new Findings());
         latestLogon = logon.number();
+        firstShown = forerunners.isBlind() ? latestLogon : 0;
         numbering.onLogon(logon.number(), reset, false);
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
@@ -153,6 +157,7 @@ final class Link {
             if (isResent && mark.isKnown()) {
                 forerunners.onResent(mark);
             }
+            firstShown = mark.isKnown() ? Math.min(firstShown, mark.number()) : firstShown;
             if (numbering.onApplication(mark)) {
                 early.add(message);
             }
@@ -298,11 +303,12 @@ final class Link {
     }
 
     private Status status(long serial, State state) {
+        Bookmark bookmark = bookmark();
         return new Status(
                 connection,
                 serial,
                 state,
-                bookmark().toJournaled(),
+                bookmark.toJournaled(Math.min(firstShown, bookmark.firstMissing())),
                 forerunners.continued(),
                 nowNs(),
                 pulse.heardNs(),

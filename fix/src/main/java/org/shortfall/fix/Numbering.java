@@ -1,8 +1,8 @@
 package org.shortfall.fix;
 
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionBookmark;
 
@@ -15,8 +15,6 @@ import org.shortfall.model.SessionBookmark;
 final class Numbering {
     /** The most that CME resends at one request. */
     static final int MOST_IN_REQUEST = 2500;
-
-    private static final int MOST_GARBLED_COPIES = 3;
 
     interface Listener {
         /** The Logon went on with the numbering of the bookmark, as far as can be told. */
@@ -53,7 +51,7 @@ final class Numbering {
     /** Numbers that did arrive, but perhaps in a numbering that has been replaced since. */
     private final NumberSet unconfirmed = new NumberSet();
 
-    private final Map<Integer, Integer> garbledCopies;
+    private final Unreadable unreadable;
     private int next;
     private boolean loggedOut;
     private boolean resendsReports;
@@ -94,9 +92,8 @@ final class Numbering {
         int firstUnshown = Integer.MAX_VALUE;
     }
 
-    /** @param garbledCopies by number. A message that is too long ends its connection, so the counts outlast this object */
-    Numbering(Bookmark start, Map<Integer, Integer> garbledCopies, Listener listener) {
-        this.garbledCopies = garbledCopies;
+    Numbering(Bookmark start, Unreadable unreadable, Listener listener) {
+        this.unreadable = unreadable;
         this.listener = listener;
         next = start.next();
         loggedOut = start.loggedOut();
@@ -133,6 +130,7 @@ final class Numbering {
             restart(1, loggedOut || connected, connected ? listener::onLoss : listener::onEarlierLoss);
         } else {
             unconfirmed.add(landmark.number(), next);
+            leaveOutTooLong();
             recovery.landmarkFound = false;
             isUndecided |= !connected;
         }
@@ -210,11 +208,13 @@ final class Numbering {
         resendsReports |= recovery.reportResent;
         unprovenSkip = resendsReports ? 0 : unprovenSkip;
         // No report had come in the old numbering, so one under a number that it had used is of another.
-        recovery.landmarkGone |= message.isKnown()
+        if (message.isKnown()
                 && !landmark.isKnown()
                 && isUndecided
                 && unconfirmed.contains(number)
-                && !missing.contains(number);
+                && !missing.contains(number)) {
+            onLandmarkGone();
+        }
         arrive(message);
         boolean latestIsVoid = !latest.isKnown() || (recovery.landmarkGone && latest.equals(landmark));
         if (message.isKnown() && (number >= latest.number() || latestIsVoid)) {
@@ -232,18 +232,29 @@ final class Numbering {
         if (number == next) {
             advanceTo(number + 1);
         }
-        if (missing.contains(number) && garbledCopies.merge(number, 1, Integer::sum) == MOST_GARBLED_COPIES) {
-            listener.onLoss(
-                    number, "message " + number + " came garbled or too long " + MOST_GARBLED_COPIES + " times");
-            // The loss is told, and the next connection must not ask for the same message again.
-            firstUndecided = Integer.MAX_VALUE;
-            onAdmin(number);
+        if (missing.contains(number) && unreadable.count(number)) {
+            giveUp(number);
         }
     }
 
     /** Its number is not known, so it is taken for the one that is due. Otherwise each resend would end the same way. */
     void onTooLong() {
-        onGarbled(Math.min(next, missing.first()));
+        int number = IntStream.rangeClosed(Math.max(1, asked.first), Math.min(asked.last, next - 1))
+                .filter(each -> !has(each))
+                .findFirst()
+                .orElse(Math.min(next, missing.first()));
+        advanceTo(number + 1);
+        if (unreadable.count(number)) {
+            giveUp(number);
+            unreadable.giveUpAsTooLong(number, recovery.landmarkGone);
+        }
+    }
+
+    private void giveUp(int number) {
+        listener.onLoss(number, "message " + number + " came garbled or too long " + Unreadable.MOST_COPIES + " times");
+        // The loss is told, and the next connection must not ask for the same message again.
+        firstUndecided = Integer.MAX_VALUE;
+        onAdmin(number);
     }
 
     /**
@@ -371,9 +382,24 @@ final class Numbering {
             unconfirmed.remove(Math.max(asked.last, landmark.number()) + 1, Integer.MAX_VALUE);
             recovery.landmarkFound = true;
         } else {
-            recovery.landmarkGone = true;
             unconfirmed.add(1, landmark.number());
+            onLandmarkGone();
         }
+    }
+
+    private void onLandmarkGone() {
+        recovery.landmarkGone = true;
+        unreadable.takeThoseOfOldNumbering().stream()
+                .filter(number -> number < next)
+                .forEach(number -> unconfirmed.add(number, number + 1));
+        leaveOutTooLong();
+    }
+
+    /** Each would end the connection before the check is over. */
+    private void leaveOutTooLong() {
+        unreadable.tooLong().stream()
+                .filter(number -> !isChecking(number))
+                .forEach(number -> unconfirmed.remove(number, number + 1));
     }
 
     private void skip(int from, int to, boolean reset) {
@@ -455,6 +481,6 @@ final class Numbering {
         unprovenSkip = recovery.landmarkGone ? 0 : unprovenSkip;
         recovery = new Recovery();
         dropped.clear();
-        garbledCopies.clear();
+        unreadable.onCaughtUp(landmark.number());
     }
 }

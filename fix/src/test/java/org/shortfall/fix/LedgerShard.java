@@ -50,9 +50,13 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
     private long requests;
 
     LedgerShard(int number, Timeline time) {
+        this(number, time, Version.CURRENT);
+    }
+
+    LedgerShard(int number, Timeline time, Version version) {
         this.time = time;
         ledger = new Ledger(number, tasks::add, List.of(tasks::add), this, store);
-        apply(new Activation(Version.CURRENT));
+        apply(new Activation(version));
         cutEpoch();
         time.every(20, () -> {
             if (!isDown && epochNeededNs <= time.nowNs()) {
@@ -69,6 +73,10 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
 
     private void cutEpoch() {
         apply(Epoch.of(time.nowNs(), Marks.NONE));
+    }
+
+    void upgrade() {
+        apply(new Activation(Version.CURRENT));
     }
 
     boolean isDown() {

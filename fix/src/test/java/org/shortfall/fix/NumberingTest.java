@@ -3,10 +3,8 @@ package org.shortfall.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -25,13 +23,13 @@ class NumberingTest {
     /** The venue's messages of the day, by their fingerprints. */
     private final List<Long> day = new ArrayList<>();
 
-    private final Map<Integer, Integer> garbledCopies = new HashMap<>();
+    private Unreadable unreadable = new Unreadable();
     private long reports;
     private boolean indistinct;
     private Numbering numbering = startAt(Bookmark.NEW);
 
     private Numbering startAt(Bookmark bookmark) {
-        return new Numbering(bookmark, garbledCopies, new Numbering.Listener() {
+        return new Numbering(bookmark, unreadable, new Numbering.Listener() {
             @Override
             public void onSameNumbering() {}
 
@@ -316,6 +314,82 @@ class NumberingTest {
         }
         assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
         assertThat(numbering.bookmark().firstMissing()).isEqualTo(5);
+    }
+
+    /** Logs on until a connection outlasts its resend, in which the message of this number is too long. */
+    private void reconnectUntilCaughtUp(int tooLong) {
+        for (int connections = 0; connections < 10; connections++) {
+            numbering = startAt(numbering.bookmark());
+            logOn();
+            if (outlastsResend(tooLong)) {
+                return;
+            }
+        }
+        throw new AssertionError("every connection ends");
+    }
+
+    private boolean outlastsResend(int tooLong) {
+        while (numbering.wanted().isPresent()) {
+            Request request = numbering.wanted().orElseThrow();
+            numbering.onAsked(request);
+            for (int number = request.first(); number <= request.last(); number++) {
+                if (number == tooLong) {
+                    numbering.onTooLong();
+                    return false;
+                } else if (day.get(number - 1) == ADMIN) {
+                    numbering.onGapFill(number, number + 1);
+                } else {
+                    deliver(number);
+                }
+            }
+        }
+        return true;
+    }
+
+    private void giveUpMessage4() {
+        logOn();
+        deliver(make(true));
+        deliver(make(false));
+        make(false);
+        numbering.onTooLong();
+        reconnectUntilCaughtUp(4);
+        assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
+        losses.clear();
+    }
+
+    @Test
+    void aMessageThatIsGivenUpAsTooLongEndsNoLaterConnection() {
+        giveUpMessage4();
+        for (int i = 0; i < 2; i++) {
+            numbering = startAt(numbering.bookmark());
+            logOn();
+            assertThat(outlastsResend(4)).isTrue();
+            make(true);
+        }
+        assertThat(losses).isEmpty();
+        assertThat(booked).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void anotherNodeGivesItUpInItsTurn() {
+        giveUpMessage4();
+        unreadable = new Unreadable();
+        make(true);
+        reconnectUntilCaughtUp(4);
+        assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
+        assertThat(booked).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 4, 6, 15})
+    void itsNumberIsAskedForInANewNumberingWhichMayHaveSuchAMessageToo(int tooLong) {
+        giveUpMessage4();
+        day.clear();
+        booked.clear();
+        IntStream.range(0, 20).forEach(_ -> make(true));
+        reconnectUntilCaughtUp(tooLong);
+        assertThat(booked).hasSize(tooLong == 0 ? 20 : 19);
+        assertThat(losses).isNotEmpty();
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.util.List;
  * @param resendsReports it has been seen to resend a report
  * @param unprovenSkip the first number that it gap-filled over an absence before it had shown that; otherwise zero
  * @param trade a hash of what names the last report's trade, or zero if that is not known
+ * @param skippedBefore the connection had no saved report to check the numbering by, and no report was resent under any number
+ *     before this one; otherwise zero
  */
 public record SessionBookmark(
         int firstMissing,
@@ -24,7 +26,8 @@ public record SessionBookmark(
         boolean answersProbes,
         boolean resendsReports,
         int unprovenSkip,
-        int trade) {
+        int trade,
+        int skippedBefore) {
     public static final int MOST_DROPPED_RUNS = 32;
     public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
 
@@ -36,7 +39,7 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0);
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0);
     }
 
     public SessionBookmark {

@@ -44,6 +44,10 @@ public enum Wording {
     SKIPPED_INPUT("the input at position %s"),
     RENUMBERED_SESSION(
             "the drop copy of source %s began a new numbering with no Logout, so its fills from %s on may be lost"),
+    SKIPPED_ACROSS_UPGRADE(
+            "the drop copy of source %s resent no report from before the upgrade, so its fills from %s on may be lost"),
+    NEW_FROM_BEFORE_UPGRADE(
+            "it is from before the upgrade, when it may have been rejected and booked by hand: reconcile the account, and dismiss this"),
     STATED_TERMS("unless its definition agrees with the report: %s"),
 
     // Openings and statements.

@@ -35,6 +35,8 @@ import org.shortfall.storage.identities.KeyedLog;
  * in a log for each source. A log is dropped whole.
  */
 public final class KeptReports implements Section {
+    private static final long MOST_AHEAD_NS = TimeUnit.MINUTES.toNanos(1);
+
     /** Before version 4 a log was full at this size. */
     private static final long FORMER_FULL_BYTES = 3L << 30;
 
@@ -123,9 +125,14 @@ public final class KeptReports implements Section {
         return unchargedUntilNs;
     }
 
+    /** When charging began. It is negative if no execution was kept then. */
+    public long upgradedNs() {
+        return unchargedUntilNs - MOST_AHEAD_NS;
+    }
+
     /** It allows for a venue's clock that is ahead. */
     public void startCharging(long nowNs) {
-        unchargedUntilNs = days.length == 0 ? 0 : nowNs + TimeUnit.MINUTES.toNanos(1);
+        unchargedUntilNs = days.length == 0 ? 0 : nowNs + MOST_AHEAD_NS;
     }
 
     /** Those kept under these ExecIDs, whatever their account and side. With no date, on any that is kept. */

@@ -71,7 +71,7 @@ final class Session {
             own.close(Standing.CLOSED);
         }
         forgetOld();
-        if (!any(Connection::isOpen)) {
+        if (!isOpen()) {
             closeGap();
         }
         return Verdict.SAVED;
@@ -238,6 +238,11 @@ final class Session {
             each.standing = each.isConnectedAt(epochNs) ? Standing.WHOLE : Standing.CLOSED;
             each.provedNs = each.isOpen() ? Math.max(each.provedNs, givenNs) : each.provedNs;
         }
+    }
+
+    /** Whether some connection is past its Logon, or about to be, and has not ended in good order. */
+    boolean isOpen() {
+        return any(Connection::isOpen);
     }
 
     long dueAfter(long nowNs) {

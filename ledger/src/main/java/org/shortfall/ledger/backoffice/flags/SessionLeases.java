@@ -35,6 +35,9 @@ public final class SessionLeases implements Section {
     /** It outlasts a failover and a prompt reconnection, and leaves a second of the five in which a flag is promised. */
     private static final long LEASE_NS = Duration.ofSeconds(4).toNanos();
 
+    /** A report may have been made this long before it was sent, by the shard's clock. */
+    private static final long CLOCKS_APART_NS = Duration.ofSeconds(5).toNanos();
+
     /** A lease that was renewed after the latest epoch. It sorts after any time. */
     private static final long UNDATED = Long.MAX_VALUE;
 
@@ -63,6 +66,11 @@ public final class SessionLeases implements Section {
         final Map<String, Long> overtakenNs = new TreeMap<>();
 
         long overtakenAt;
+
+        /** All that it had sent by then was received. It is {@link #UNDATED} if that is no longer known, as after a Logout. */
+        long vouchedNs() {
+            return isGapOpen ? silentSinceNs : renewedNs.isEmpty() ? UNDATED : Collections.max(renewedNs.values());
+        }
     }
 
     public SessionLeases(Sections state) {
@@ -159,6 +167,15 @@ public final class SessionLeases implements Section {
         if (session.overtakenNs.isEmpty()) {
             logOn(session, report.session(), report.node(), report.bookmark().next());
         }
+        // Only the node that had the session can check that the counterparty still has its last report.
+        long reached = session.nextNumbers.getOrDefault(report.node(), 0L);
+        if (reached > 0 && report.bookmark().skippedBefore() > reached) {
+            long sinceNs = Math.min(session.vouchedNs(), state.calendar.nowNs());
+            gaps.open(
+                    session.source,
+                    Gaps.ofNewNumbering(report.session()),
+                    Phrase.of(Wording.SKIPPED_ACROSS_UPGRADE, session.source, Gaps.secondOf(sinceNs)));
+        }
         if (!isCaughtUp) {
             return;
         }
@@ -169,6 +186,14 @@ public final class SessionLeases implements Section {
         if (session.overtakenNs.isEmpty() || session.overtakenNs.containsKey(report.node())) {
             sessions.remove(report.session());
         }
+    }
+
+    /** The sessions of this source that have not caught up under version 5, and may have had a report of this time before it. */
+    Stream<String> thatMayHaveHad(String source, long timeNs) {
+        return sessions.entrySet().stream()
+                .filter(each -> each.getValue().source.equals(source)
+                        && timeNs < each.getValue().vouchedNs() - CLOCKS_APART_NS)
+                .map(Map.Entry::getKey);
     }
 
     private static void forgetEndedCopies(Session session) {

@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Execution;
+import org.shortfall.model.Reason;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.ByteReader;
@@ -33,6 +37,26 @@ public final class Sessions implements Section {
                 .take(report, state.calendar.nowNs());
         askForEpoch();
         return verdict;
+    }
+
+    /**
+     * Follows an execution's first sight. A session's first Logon after the upgrade may ask for the whole day again, and version 4 kept no
+     * trace of a rejected report that was dismissed.
+     */
+    public void doubtIfRejectedBefore(Execution execution) {
+        if (execution.timeNs() < state.reports.upgradedNs()
+                && execution.exactQuantity().signum() != 0
+                && state.leases
+                        .thatMayHaveHad(execution.id().source(), execution.timeNs())
+                        .map(sessions::get)
+                        .anyMatch(session -> session != null && session.isOpen())) {
+            state.doubts.raise(
+                    state.names.accounts().id(execution.account()),
+                    StoredReason.of(Reason.Cause.BOOKED_TWICE)
+                            .withInput(execution.id())
+                            .withInstrument(execution.instrument())
+                            .withDetail(Wording.NEW_FROM_BEFORE_UPGRADE));
+        }
     }
 
     public void afterEpoch(long nowNs) {

@@ -1,0 +1,118 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.VenueRun.ACCOUNTS;
+import static org.shortfall.fix.VenueRun.CLUSTER;
+import static org.shortfall.fix.VenueRun.SESSION;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Account;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Method;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.SessionReport;
+import org.shortfall.model.Side;
+import org.shortfall.model.Version;
+
+/** Under version 4 node a1 has had a venue's reports 1 to 3. After the upgrade the venue logs on at b1, which has no file of them. */
+class FirstLogonAfterUpgradeTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+    private static final String ACCOUNT = ACCOUNTS.getFirst();
+
+    private final Timeline time = new Timeline(1);
+    private final List<LedgerShard> shards =
+            List.of(new LedgerShard(1, time, Version.V4), new LedgerShard(2, time, Version.V4));
+    private final LedgerShard shard = shards.getFirst();
+    private final ModelVenue venue = new ModelVenue(time, SESSION, true);
+    private int trades;
+
+    @BeforeEach
+    void define() {
+        shards.forEach(each -> ModelTrades.INSTRUMENTS.forEach(each::save));
+        shard.save(new Account(ACCOUNT, Method.RULES, BigDecimal.ZERO));
+    }
+
+    @AfterEach
+    void close() {
+        shards.forEach(LedgerShard::close);
+    }
+
+    private void trade(boolean isBooked) {
+        String execId = "E" + ++trades;
+        String fields = "17=%s|37=O%1$s|150=F|75=20270105|1=%s|55=ELM|54=1|32=1|31=50|60=%s|";
+        venue.send(
+                new ModelTrades.Report("8", fields.formatted(execId, ACCOUNT, ModelTrades.TIME.format(time.now()))),
+                false);
+        if (isBooked) {
+            ExecutionId id = new ExecutionId("venue", LocalDate.of(2027, 1, 5), execId, ACCOUNT, Side.BUY);
+            shard.save(new Execution(id, "", "ELM", Quantity.of(1), 50 * Decimals.ONE, time.nowNs()));
+        }
+        time.pass(A_WHILE);
+    }
+
+    private void receive(boolean isSecondBooked, boolean logsOut) {
+        trade(true);
+        trade(isSecondBooked);
+        trade(true);
+        tell(SessionReport.State.LOGGED_ON, 1);
+        tell(SessionReport.State.CAUGHT_UP, 4);
+        time.pass(Duration.ofSeconds(1));
+        if (logsOut) {
+            tell(SessionReport.State.LOGGED_OUT, 0);
+        }
+        time.pass(A_WHILE);
+    }
+
+    private void tell(SessionReport.State state, int number) {
+        shards.forEach(each -> each.save(new SessionReport("venue", "V", "a1", state, number, List.of(1000L, 1000L))));
+    }
+
+    private List<Reason> reasonsAfterLogon() {
+        shards.forEach(LedgerShard::upgrade);
+        time.pass(A_WHILE);
+        trade(false);
+        venue.beginLogon(
+                new SimulatedNode(CLUSTER.node("b1"), new SimulatedNode.Disk(SESSION), SESSION, CLUSTER, shards, time),
+                false);
+        assertThat(venue.awaitLogon()).isTrue();
+        trade(false);
+        return shard.margin(ACCOUNT).reasons();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasTradedMeanwhileIsBookedWithNoFlag(boolean logsOut) {
+        receive(true, logsOut);
+        if (!logsOut) {
+            trade(false);
+        }
+        assertThat(reasonsAfterLogon()).isEmpty();
+        assertThat(shard.figures(ACCOUNT)).containsEntry("ELM", (long) trades);
+    }
+
+    @Test
+    void aVenueThatHasLostItsStoreIsALoss() {
+        receive(true, false);
+        trade(false);
+        venue.loseStore();
+        assertThat(reasonsAfterLogon()).singleElement().asString().contains("reset-V");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand(boolean logsOut) {
+        receive(false, logsOut);
+        assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
+    }
+}
