@@ -7,4 +7,4 @@
 - **Test:** `FirstLogonAfterUpgradeTest.aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand`. `whatWasTradedMeanwhileIsBookedWithNoFlag` shows what stays quiet.
 - **Weighed and dropped:** Flagging only at a node with no file of the session. A file that is left from an earlier day also asks for everything.
 - **Cost:** Version 4 kept no time of a Logout, so after one the time of the upgrade counts, and trades from between the two are flagged though they are right.
-- **Left:** Busts and corrections are not checked, nor is a report from the session's last 5 s, nor one whose shard had no execution at the upgrade. A report that this release reads for another account flags only that account.
+- **Left:** Busts and corrections are not checked, nor is a report from the session's last 5 s, nor one whose shard had no execution at the upgrade. A report that this release reads for another account flags only that account. `FirstLogonAfterUpgradeTest` has an expected failure for the last 5 s.

@@ -7,4 +7,4 @@
 - **Test:** `FirstLogonAfterUpgradeTest.aVenueThatHasLostItsStoreIsALoss`.
 - **Weighed and dropped:** Having each node journal its file's bookmark as it starts. The venue may log on first, and that node may not return.
 - **Cost:** A number more in each report on a session. A session that has had no report, is cut by the upgrade and returns at another node is flagged once.
-- **Left:** Version 4 kept no number after a Logout. Reports that are made after one and lost with the store then leave no sign at another node, like those of [a numbering with no report](what-a-drop-copy-cannot-show.md).
+- **Left:** Version 4 kept no number after a Logout. Reports that are made after one and lost with the store then leave no sign at another node, like those of [a numbering with no report](what-a-drop-copy-cannot-show.md). `FirstLogonAfterUpgradeTest` has an expected failure.

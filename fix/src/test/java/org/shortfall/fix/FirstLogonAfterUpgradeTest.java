@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
@@ -114,5 +115,28 @@ class FirstLogonAfterUpgradeTest {
     void aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand(boolean logsOut) {
         receive(false, logsOut);
         assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Version 4 kept no number after a Logout, so a store that is then lost leaves no sign at another node",
+            withExceptions = AssertionError.class)
+    void aStoreThatIsLostAfterALogoutIsALoss() {
+        receive(true, true);
+        trade(false);
+        venue.loseStore();
+        assertThat(reasonsAfterLogon()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A report of a session's last 5 s before the upgrade passes for one that was never received",
+            withExceptions = AssertionError.class)
+    void aReportOfTheSessionsLastSecondsMayHaveBeenBookedByHandToo() {
+        trade(true);
+        time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
+        trade(false);
+        assertThat(reasonsAfterLogon()).isNotEmpty();
     }
 }
