@@ -1306,6 +1306,27 @@ class BookerTest {
     }
 
     @Test
+    void legsOnEitherSideOfASecondKeepTheirPlaces() {
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2|" + at(0, "12:00:00.002")));
+        String later = "|" + at(0, "12:00:00.999");
+        book(unpriced("17=T|12=20" + later), report("17=3|442=2" + later), sale("17=4|442=2|" + at(0, "12:00:01.003")));
+        book(report("17=A|150=H|19=3"), sale("17=B|150=H|19=4"));
+        assertHolds("ACME 10", "BETA -10");
+        assertEquity("-10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 8})
+    void aLegInTwoReportsLeavesLaterBustsInDoubt(int bustedSale) {
+        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
+        book(unpriced("17=T|12=20"), report("17=3|442=2|32=4"), report("17=3b|442=2|32=6"), sale("17=4|442=2"));
+        book(unpriced("17=U|12=40"), report("17=5|442=2"), sale("17=6|442=2"));
+        book(unpriced("17=V|12=80"), report("17=7|442=2"), sale("17=8|442=2"));
+        book(report("17=A|150=H|19=5"), sale("17=B|150=H|19=" + bustedSale));
+        assertFlagged("ACME 30", "BETA -30");
+    }
+
+    @Test
     void tracesThatBeginInTheMiddleOfAFillLeaveTheFirstLegTheSame() {
         book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
         cluster.buyer(session, account + "b");

@@ -51,10 +51,9 @@ class FirstLogonAfterUpgradeTest {
 
     private void trade(boolean isBooked) {
         String execId = "E" + ++trades;
-        String fields = "17=%s|37=O%1$s|150=F|75=20270105|1=%s|55=ELM|54=1|32=1|31=50|60=%s|";
-        venue.send(
-                new ModelTrades.Report("8", fields.formatted(execId, ACCOUNT, ModelTrades.TIME.format(time.now()))),
-                false);
+        String fields = "17=%s|37=O|150=F|75=20270105|1=%s|55=ELM|54=1|32=1|31=50|60=%s|"
+                .formatted(execId, ACCOUNT, ModelTrades.TIME.format(time.now()));
+        venue.send(new ModelTrades.Report("8", fields), false);
         if (isBooked) {
             ExecutionId id = new ExecutionId("venue", LocalDate.of(2027, 1, 5), execId, ACCOUNT, Side.BUY);
             shard.save(new Execution(id, "", "ELM", Quantity.of(1), 50 * Decimals.ONE, time.nowNs()));

@@ -34,14 +34,14 @@ final class TradeCharges {
     /**
      * @param isFromSummaries by sort of charge
      * @param firsts by instrument
-     * @param lasts by instrument
+     * @param nextPlaces by instrument
      * @param busted the legs that are busted while others of their fill stand
      * @param seemWhole the latest of the other busted legs. One more leg of their fill may yet be reported
      */
     record Order(
             SortedMap<String, Boolean> isFromSummaries,
             SortedMap<String, WholeBusts.FirstFill> firsts,
-            SortedMap<String, WholeBusts.LastFill> lasts,
+            SortedMap<String, WholeBusts.Place> nextPlaces,
             List<ExecutionId> busted,
             List<ExecutionId> seemWhole) {
         /** No report says what one leg's share of a summary's charges was. */
@@ -209,7 +209,7 @@ final class TradeCharges {
         Order order = order(trade, named);
         order.add(root.original());
         if (order.needsPlaceOf(root.original())) {
-            wholeBusts.notePlace(root.original(), order.lasts);
+            wholeBusts.notePlace(root.original(), order.nextPlaces);
         }
         if (root.booked() == null) {
             order.bust(trade);

@@ -20,35 +20,48 @@ final class WholeBusts {
     /** An order's first in one instrument. */
     record FirstFill(long millionths, long timeNs) {}
 
-    /** An order's latest in one instrument. Its place counts those before it that each came within a second of the next. */
-    record LastFill(long timeNs, int place) {}
+    /** What an order had traded of one instrument before a leg: in how many reports, and how much. */
+    record Place(int reports, long millionths) {
+        static final Place FIRST = new Place(0, 0);
+    }
 
     private final KeptReports kept;
 
     /** By leg, the ExecID of the summary that gives its price. */
     private final Notes<String> summaries;
 
-    /** By leg, its place, unless that is zero. */
-    private final Notes<Integer> places;
+    /** By leg, unless it is the first. */
+    private final Notes<Place> places;
 
     WholeBusts(KeptReports kept) {
         this.kept = kept;
         summaries = new Notes<>(kept, "summary of leg ", String.class);
-        places = new Notes<>(kept, "place of leg ", Integer.class);
+        places = new Notes<>(kept, "place of leg ", Place.class);
     }
 
-    /** Nothing but their order tells two equal fills of one time apart, and a node gives them their summaries by it too. */
-    void notePlace(Trade leg, Map<String, LastFill> lasts) {
-        LastFill last = lasts.get(leg.instrument());
-        int place = last != null && OtherNames.isSameTime(last.timeNs, leg.timeNs()) ? last.place + 1 : 0;
-        lasts.put(leg.instrument(), new LastFill(leg.timeNs(), place));
-        if (place > 0) {
+    /** Nothing but their order tells two equal fills of one time apart. */
+    void notePlace(Trade leg, Map<String, Place> next) {
+        Place place = next.getOrDefault(leg.instrument(), Place.FIRST);
+        next.put(leg.instrument(), new Place(place.reports + 1, place.millionths + sizeOf(leg)));
+        if (place.reports > 0) {
             places.put((ExecutionId) leg.id(), place);
         }
     }
 
-    private int placeOf(Trade leg) {
-        return Objects.requireNonNullElse(places.of((ExecutionId) leg.id()), 0);
+    /** A node gives summaries to legs by their count, so a leg in two reports leaves later fills in doubt too. */
+    private boolean shareAPlace(Trade one, Trade other, Map<String, FirstFill> firsts) {
+        Place ofOne = placeOf(one);
+        Place ofOther = placeOf(other);
+        return ofOne.reports == ofOther.reports
+                && scaled(ofOne.millionths, other, firsts).equals(scaled(ofOther.millionths, one, firsts));
+    }
+
+    private Place placeOf(Trade leg) {
+        return Objects.requireNonNullElse(places.of((ExecutionId) leg.id()), Place.FIRST);
+    }
+
+    private static long sizeOf(Trade leg) {
+        return leg.exactQuantity().abs().millionths();
     }
 
     void noteSummary(Kept.Root leg, ReportDetails details) {
@@ -88,7 +101,7 @@ final class WholeBusts {
                 .flatMap(List::stream);
     }
 
-    /** With no summary to name them, a fill's legs are those of one time and place whose sizes are in the order's ratio. The time is exact if the order's first legs share theirs. */
+    /** With no summary to name them, a fill's legs are those of one time whose sizes and places are in the order's ratio. The time is exact if the order's first legs share theirs. */
     private void removeFill(Trade leg, List<ExecutionId> busted, Map<String, FirstFill> firsts) {
         boolean isExact =
                 firsts.values().stream().map(FirstFill::timeNs).distinct().count() == 1;
@@ -100,8 +113,8 @@ final class WholeBusts {
                                 && (isExact
                                         ? other.timeNs() == leg.timeNs()
                                         : OtherNames.isSameTime(other.timeNs(), leg.timeNs()))
-                                && scaled(other, leg, firsts).equals(scaled(leg, other, firsts))
-                                && placeOf(other) == placeOf(leg))
+                                && scaled(sizeOf(other), leg, firsts).equals(scaled(sizeOf(leg), other, firsts))
+                                && shareAPlace(other, leg, firsts))
                         .limit(1))
                 .toList();
         if (fill.size() == firsts.size()) {
@@ -109,8 +122,8 @@ final class WholeBusts {
         }
     }
 
-    private static BigInteger scaled(Trade leg, Trade by, Map<String, FirstFill> firsts) {
-        return BigInteger.valueOf(leg.exactQuantity().abs().millionths())
+    private static BigInteger scaled(long millionths, Trade by, Map<String, FirstFill> firsts) {
+        return BigInteger.valueOf(millionths)
                 .multiply(BigInteger.valueOf(firsts.getOrDefault(by.instrument(), new FirstFill(0, 0)).millionths));
     }
 

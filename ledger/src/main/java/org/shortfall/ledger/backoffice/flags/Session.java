@@ -71,7 +71,7 @@ final class Session {
             own.close(Standing.CLOSED);
         }
         forgetOld();
-        if (!isOpen()) {
+        if (!any(Connection::isOpen)) {
             closeGap();
         }
         return Verdict.SAVED;
@@ -240,9 +240,9 @@ final class Session {
         }
     }
 
-    /** Whether some connection is past its Logon, or about to be, and has not ended in good order. */
-    boolean isOpen() {
-        return any(Connection::isOpen);
+    /** Whether an open connection had no report to go on from, and so has asked for the whole numbering. */
+    boolean isReadAnew() {
+        return any(each -> each.isOpen() && each.latest.bookmark().skippedBefore() > 0);
     }
 
     long dueAfter(long nowNs) {

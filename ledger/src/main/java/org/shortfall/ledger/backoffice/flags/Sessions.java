@@ -49,7 +49,7 @@ public final class Sessions implements Section {
                 && state.leases
                         .thatMayHaveHad(execution.id().source(), execution.timeNs())
                         .map(sessions::get)
-                        .anyMatch(session -> session != null && session.isOpen())) {
+                        .anyMatch(session -> session != null && session.isReadAnew())) {
             state.doubts.raise(
                     state.names.accounts().id(execution.account()),
                     StoredReason.of(Reason.Cause.BOOKED_TWICE)
