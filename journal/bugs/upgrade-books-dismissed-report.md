@@ -7,4 +7,4 @@
 - **Test:** `FirstLogonAfterUpgradeTest.aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand`. `whatWasTradedMeanwhileIsBookedWithNoFlag` shows what stays quiet.
 - **Tried and dropped:** Flagging at any node. `UpgradeIT` failed, as a late report of an old trade at the same node was flagged.
 - **Cost:** Version 4 kept no time of a Logout, so after one the time of the upgrade counts, and trades from between the two are flagged though they are right.
-- **Left:** A node whose file is left from an earlier connection also asks for too much, and flags nothing. Nor does a report that overtakes its node's word of the Logon. Busts and corrections are not checked, nor is a report from the session's last 5 s, nor one whose shard had no execution at the upgrade. A report that this release reads for another account flags only that account. `FirstLogonAfterUpgradeTest` has an expected failure for the last 5 s.
+- **Left:** A node whose file is left from an earlier connection also asks for too much, and flags nothing. Busts and corrections are not checked, nor is a report from the session's last 5 s, nor one whose shard had no execution at the upgrade. A report that this release reads for another account flags only that account. `FirstLogonAfterUpgradeTest` has an expected failure for the last 5 s.

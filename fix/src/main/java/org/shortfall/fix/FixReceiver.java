@@ -79,7 +79,7 @@ final class FixReceiver {
     void onDialled(FixConnection to, Runnable proceed) {
         synchronized (this) {
             endHandshake();
-            handshake = isStopped ? null : new Handshake(to, proceed, parts.reporter(), parts.scheduler());
+            handshake = isStopped ? null : newHandshake(to, proceed);
         }
         shakeHands();
     }
@@ -356,8 +356,12 @@ final class FixReceiver {
             LOG.warn("{} sent a Logon while another was waiting, so its connection is closed", config.senderCompId());
             return false;
         }
-        handshake = new Handshake(from, () -> from.pass(logon.text()), parts.reporter(), parts.scheduler());
+        handshake = newHandshake(from, () -> from.pass(logon.text()));
         return handshake.hold(logon);
+    }
+
+    private Handshake newHandshake(FixConnection with, Runnable proceed) {
+        return new Handshake(with, proceed, !last.bookmark().landmark().isKnown(), parts.reporter(), parts.scheduler());
     }
 
     private boolean acceptComplaint(FixEnvelope logout) {
