@@ -120,6 +120,53 @@ Fourteen scripts were deleted from faults/, and each has an ordinary test that i
 - `stream_gives_older_tag` can't run, as it knows no `gap` event. `StreamTest` asserts the gap, and a list that is no older than the token.
 - `long_call_on_slow_nodes` **failed** at a load average of 170, and passed at 17, there with its second call. Its nodes run for a tenth of the time, and a call still fails after 4 s with no progress.
 
+## The last changes of the release, by a fourth checker
+
+A model that wrote none of the code read each changed or deleted line of the tests from 8f1009dd to 3d31873e, and the lines that were added inside older tests. It restored nothing.
+
+| Test | Verdict |
+|---|---|
+| `UnclearTermsTest.namesShowWhetherAnIndexsOptionsAreOfOneSeries` | **It asserts less, as the product does less.** Two options that are named by numbers were refused, and are now saved, as in 0.4.0. [That refusal was a bug](bugs/chain-named-by-numbers-refused.md). Two refused neighbours were added, but two such series now pass as one |
+| `PositionsOnlyTest` | Changed for a new rule: a call that is out of the money now holds a statement back too. The same cash is asserted, and a second run must have no break and no flag |
+| `UnclearFilesTest` | Stricter: a case that asserted a misreading now asserts a refusal. Two new cases failed and were given another column, as the product refuses a number under `description` anyway |
+| `RecoveryTest.aBackupFromBeforeARecoveryWithNoEraIsSetAside` | As strict. It had staged its recovery [by a bug](bugs/two-nodes-installed-again.md), and now attests. Its assertions are the same |
+| `NumberExchangeTest` | As strict. Its courier asks the new question as the node's does, and `DisasterIT` covers the real one |
+| `StepAsideTest`'s hung reads | As strict. The replica now times the read itself, so the test lets the time pass: it leads at 9 s, and not at 12 |
+| `ShardRoomTest`, `DisasterIT`, `FileDiskTest`, `NumberingTest`, `LedgerShard`, `SimCluster`, `SimNode`, `SimulatedDisk` | New arguments or hooks, whose defaults change nothing |
+| Marks of expected failures | Each that is gone left its case unchanged. `aFuturesGainIsNoDividend` is now a seed in `RareWeeksTest`'s list |
+| `Author` and `RandomWeeks`, from e0234d1c to 700fa9e5 | The third checker's verdict stands. Plain seeds draw as before, and every narrowing is of the new wide weeks. The one for amended trades is wider than its bug: it compares no quantity, and covers corrections as well as busts |
+
+Nine scripts were deleted from faults/. Eight were run again on 14df531d, without their controls, and passed. `upgrade_forgets_replaced_rates` was not run.
+
+**Twelve of the testers' scripts** could not run on this release, as a token must now name its scope and the links' protocol is version 7. Their copies change only that, and no limit or assertion. All twelve passed on 14df531d.
+Two give each token its own source or feed, which is what they test. The others name `*`, which allows what none did. Four could have passed on a mere refusal, so their replies were read:
+
+| Script | What the node did |
+|---|---|
+| Trade dates in the future | It saved all four, so the later bust is a true test |
+| A sparse dictionary | It answered the same frames with a small reference, and closed the connection for its memory with a large one |
+| A password in the log | It read the Logon, and logged its wrong length without the secret |
+| Late fills across 1,000 splits | It refused them by name, as the manual says beyond 32 splits. The script allows that, but **no longer times the booking of such fills** |
+
+**The checker of recorded histories** was adapted again from 0.4.0's, with eleven changes. It was read, and not run. The three later changes [below](#the-testers-checker) are not among them. Five accept more, and none excuses a figure:
+
+| It now accepts | The manual | The promises of 0.4.0 |
+|---|---|---|
+| A gap on an account that never traded at that source | Says so | **Against** "only the accounts concerned are flagged". It is a known issue |
+| A session's gap if either old cause is due, at any node | Says so | They name no node |
+| Two answers of one epoch that differ in their gaps. This followed a failing run | An input can end a gap within an epoch | Kept: the promise is of prices. Answers at one tag must still be equal |
+| `reset-COMPID` that ends by itself while two nodes' connections outlast it. This followed a failing run too | Said so before that run | They have it stay until it is dismissed, though of a session that has moved. Nothing was lost, so **it excuses a false flag**, of 2.6 s in one run |
+| A node's error that it starts again, for a file of the fill index that the run itself spoiled | Says so | Kept. That fault is new |
+
+Its futures were also given a `max_move` after their settlements were refused, as the manual now says they are. So it no longer has futures with the default.
+One adapted run of six still fails, for a false loss that is a known issue.
+
+| Argument that there is no fix | Verdict |
+|---|---|
+| [Index options whose names hide their series](bugs/two-roots-settle-alike.md) | Holds. The other world is an ordinary vertical spread, and a confirmation would be due with each new strike |
+| [A returning shard takes a revoked token](bugs/returning-shard-takes-revoked-token.md) | Holds for refusing the token. It does not weigh a flag afterwards, which an ordinary day would never raise |
+| [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | **Falls short.** Both attempts were real, but used only what the shard's own nodes know. The parent's journal could tell a late node from a lost one |
+
 ## Bugs that were judged to be none
 
 | Case | The promise | Verdict |
@@ -134,35 +181,41 @@ Fourteen scripts were deleted from faults/, and each has an ordinary test that i
 
 The argument holds where one of its two worlds is an ordinary day, and no default can tell them apart:
 
-- [The back office's six, a lost trade that is just like a busted one, and a deposit of a dividend's amount](bugs/no-sign-in-the-back-office.md), [a load in several calls](bugs/what-the-edge-cannot-know.md), and [old rows with no sign of age](old-terms.md).
+- [The back office's six, its three coincidences, and a deposit of a dividend's amount](bugs/no-sign-in-the-back-office.md), [a load in several calls](bugs/what-the-edge-cannot-know.md), and [old rows with no sign of age](old-terms.md).
 - [A request that is held up on a used connection](bugs/held-request-undoes-a-change.md), [a number's comma in a row of the right width](bugs/unquoted-separator-shifts-cells.md), and [numbers that start again within five minutes](bugs/numbers-restart-within-an-hour.md).
-- [The drop copy's](bugs/what-a-drop-copy-cannot-show.md), but for the one below. A session's hours, or its list of accounts, would narrow two, but those are new settings.
-- [A small misprint](bugs/small-misprint-trusted.md), [a quiet bond](bugs/dropped-symbol-stays-fresh.md), [a skipped tick](bugs/what-a-site-has-not-heard.md), and [what version 4 did not keep](bugs/what-version-4-did-not-keep.md).
+- [The drop copy's](bugs/what-a-drop-copy-cannot-show.md), and [equal fills whose legs come in different orders](bugs/equal-fills-pass-for-one.md). A session's hours, or its list of accounts, would narrow two, but those are new settings.
+- [A small misprint](bugs/small-misprint-trusted.md), [a quiet bond](bugs/dropped-symbol-stays-fresh.md), [index options whose names hide their series](bugs/two-roots-settle-alike.md), [a skipped tick](bugs/what-a-site-has-not-heard.md), and [what version 4 did not keep](bugs/what-version-4-did-not-keep.md).
 - [Two images of whole machines](bugs/old-copy-on-a-new-machine.md), [a late child whose peers are down](bugs/late-child-takes-second-fork.md) and [the waits with two sites](bugs/waits-with-two-sites-running.md). The wait after both restart is shown only by argument, and only with an attestation.
 - [An answer's way back, a stale-ok read with no token, and a read that overtakes an event](bugs/what-a-node-cannot-know-of-its-caller.md).
 - [A revoked `admin.token` at a lone node, a token in a link, and a spent reserve](bugs/open-faults-of-credentials-and-room.md).
 - [Three clocks that go back](bugs/three-clocks-stepped-back.md), where a real attempt failed.
 
-These have **a fix left to try**. The first nine can lose an input or give a wrong answer with no flag.
+These have **a fix left to try**. The first fourteen can lose an input or give a wrong answer with no flag.
 
 | Bug | The fix | Why the argument falls short |
 |---|---|---|
-| [A node dies as its call is answered](bugs/what-a-drop-copy-cannot-show.md) | Judge the other node's call again when its lease ends, and flag then | The two worlds differ after 4 s, as a standby goes on renewing |
-| [A recovery from before one on a fast clock](bugs/recovery-after-fast-clocks-drops-firm-inputs.md) | Name each batch's recovery, and flag or refuse when a shard has heard of one that the sender has not | It is no ordinary day, and two fixes were only weighed |
+| [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | Name each node in the parent's journal before it first votes. A new disk of a node that is named there is damaged | A late node is not named, so the two cases differ |
+| [A replaced machine that wakes up](bugs/replaced-machine-wakes-up.md) | Journal each verified boot, which gives boots an order | Its page says that it was not tried |
 | [Two recoveries in one second](bugs/two-recoveries-in-one-second.md), once in 2,048 | A long random id for each recovery, kept beside the term | Only the term is short of bits, and a fix may change a format |
-| [A late dividend and cash of its amount, or a future that gains just a dividend](bugs/no-sign-in-the-back-office.md) | Keep the dividend that a break was taken for; check a dismissed trade as dismissed cash is | Its page says so |
-| [Lone busts in two equal fills](bugs/wrong-legs-taken-for-one-fill.md) | Name each leg's summary to the shard | Its page says that it was not tried |
-| [A number that is used again just after an upgrade](bugs/shard-lacks-others-numbers.md) | Flag answers until the other shards' numbers have been copied | The flag would end by itself, once for each upgrade |
-| [Index options whose names begin alike](bugs/two-roots-settle-alike.md) | Require `settles`, or a confirmation for each index | It shows what that would break, and not that it can't be done |
+| [An unpriced summary's name](bugs/file-doubles-unpriced-spread.md) that takes the ExecID of a leg still to come, which is then lost | Pair a leg first with the summary of its own ExecID, or undo those names | It came with that fix, and has no argument |
+| [A venue that logged out under 0.4.0 and lost its store](bugs/upgrade-hides-lost-store.md) | Have the node that had the session journal its bookmark, and flag even afterwards | It was dropped as that node may be late or gone. Only the second leaves no sign |
+| [A report that was booked by hand under 0.4.0](bugs/upgrade-books-dismissed-report.md), in the cases that are left | Flag amendments, the last 5 s and a node with an old file too | The flag would come once for each upgrade. Only one case has a test |
+| A shard's numbers are not heard after [two recoveries, one on a fast clock](bugs/recovery-after-fast-clocks-drops-firm-inputs.md) | Name the recovery in the shared numbers, as in firm-wide batches | It was not tried. Only one of the two accounts is flagged |
+| [A number that is used again after a fork in a recovery](bugs/shard-lacks-others-numbers.md) | Let a child tell the numbers that it saved itself from those that it was forked with | It is no ordinary day, and the options were only weighed |
+| Legs that are timed over a second from their summary, [in a file](bugs/file-doubles-unpriced-spread.md) or [under another date](bugs/second-name-under-other-date.md) | Keep an alias's own time, and flag a row under the ExecID of a summary that named no leg | The ExecID is a sign, and no fix was tried |
+| [A crossed merger whose ratio comes last](bugs/merger-crosses-new-symbol.md) | Keep the crossed pair, and judge it again when a split comes | The one attempt flagged it with no split at all |
+| [Dismissed trades that lose just a paid dividend](bugs/dismissed-money-passes-for-a-dividend.md) | Add up the money of a statement's dismissed trades | The trades did come, so there is a sign. It has no test |
+| [A waiting row's value, with a price in 32nds or pence](bugs/waiting-row-loses-its-value.md) | Claim it as other rows' values are, or refuse the row | Its page gives no argument. It has no test |
+| [A doubted correction whose tick was dated late, after a second restart](bugs/two-precisions-pass-for-a-doubt.md) | Store the doubt as a bit. That also ends its false flag | Its page says that it was not tried |
 | [A price by hand](hand-prices.md) | Mark it stale | The promise is "at most 250 ms old, or is refused, or is marked stale". A note is none of those. The cost is a flag all day |
-| [A doubted correction, after a second restart](bugs/second-feed-undoes-correction.md) | Journal the doubt | Its page gives no argument |
 | [A site that has just been cut off](bugs/what-a-node-cannot-know-of-its-caller.md) | Check each read with the leader | Its reason is speed, and a fix may cost that. The answer's prices are as fresh as it says |
-| [An open session at a node that reaches no shard](bugs/revoked-password-books-fills.md) | Ask about its token before booking what it held | The node can learn of the revocation when it is back |
-| [Ten reasons](bugs/ten-reasons-leave-out-the-largest.md), [a second copy's new numbering](bugs/second-copy-told-as-loss.md) | Rank by size; hold the judgement for some seconds | Both pages name the fix |
+| [A returning shard takes a revoked token](bugs/returning-shard-takes-revoked-token.md) | Note which tokens it took while a shard was silent, and flag if one turns out to have been revoked | The two worlds differ once that shard is back |
+| [A full node that restarts while a site is dark](bugs/full-node-restarts-with-a-site-dark.md) | Let a stopping node write entries without applying them | Its page says that it was not tried |
+| [Ten reasons](bugs/ten-reasons-leave-out-the-largest.md), [a second copy's new numbering](bugs/second-copy-told-as-loss.md) | Rank by a size that is kept; hold the judgement for some seconds | Both pages name the fix. Ranking at each valuation was tried, and was too slow |
 | [A file of reports that is beyond all history](bugs/all-lack-a-file-of-reports.md) | Let an operator give it up, and refuse that date's executions | Its page names refusing them, and an old date is refused already |
 | [Crafted identities](bugs/open-faults-of-credentials-and-room.md), and [one sender's books](bugs/one-sender-fills-names-or-suspense.md) | A replicated secret for the hash, and a quota | Both pages name the fix, and give its cost |
 | [Two Logons that know nothing of each other](bugs/two-logons-unknown-to-each-other.md) | Ask the shards again after catching up | Its page names the fix |
-| The false flags of `SoundAccountsTest`, and [a connection that one shard missed](bugs/reconnection-forgets-lost-store.md) | None has been worked out | They have no argument. The last has no test, as its seed now passes |
+| The false flags of `SoundAccountsTest`, of [a connection that one shard missed](bugs/reconnection-forgets-lost-store.md), of [an unpriced summary's bust](bugs/bust-of-unpriced-summary-flags.md) and of [a busted fill that is sent again](bugs/claim-outlives-busted-report.md) | None has been worked out | They have no argument, or fixes were only weighed |
 
 ## Tests that were written after their fix
 
@@ -225,7 +278,12 @@ The verdict on [groups and stated rates](bugs/class-in-two-groups.md) stands: th
 | A child's past | It answers questions about the time before its fork | Not where a recovery of the parent has lost that time. Safer |
 | A late child | A node that returns with an empty disk "catches up by itself" | After a recovery of the parent, "start such a node only while a peer serves" |
 | A corrected price | One good copy of a feed keeps all three sites fresh | Not after a correction that only an image brings, until the next tick. Safer |
-| Sound accounts | "Only the accounts concerned are flagged" | The same words. But `quiet_price`, `no_expiry`, `opened_premium`, `old_terms` and a wider `booked_twice` also fall on accounts that are right |
+| A new numbering at another node | `reset-COMPID` "stays until an operator dismisses it" | It "ends by itself if the first connection turns out to have gone on". So two sound copies that log on together can flag every account for seconds |
+| A revoked token | "From then on the token's calls fail" | A shard that missed the revocation "may take the token's calls" while all that have it are down. Release 0.4.0 did so too, and did not say it |
+| A replaced machine | Its steps said nothing of the old one | It must be off and stay off: "two processes under one node's name can lose saved fills" |
+| A venue at the upgrade | It may log on at any node | The first time, "have the venue return to the same node". Another can flag `reset-COMPID` or `booked_twice` with nothing wrong |
+| Long calls | No limit was stated | At a node, calls of over 8,192 rows "wait for each other, so one can get 503 behind a very long one" |
+| Sound accounts | "Only the accounts concerned are flagged" | The same words. But `quiet_price`, `no_expiry`, `opened_premium`, `old_terms` and a wider `booked_twice` also fall on accounts that are right, and so does the first cut of a rate after the upgrade |
 
 Two more were suspected. Ticks of equal time have another rule, and no weaker: it was "the higher price", and is now the last of one feed's, or the higher between feeds.
 The order of one thread's inputs has the same words as before.
