@@ -8,6 +8,8 @@
   whichever came first. If it had none, the dividends that it was taken to include are flagged, and so are the unpaid ones if it changed the trade's holding.
 - **Test:** In `MayBeStatedTest`: `soItIsIfTheCashComesLast`, `aBreakThatHeldAnyDismissedMoneyLeavesALateDividendInDoubt`, `oneBreakStandsForOneLateDividend` and
   `aTradeThatAStatementHadWithNoCashBreakMayHavePassedForADividend`. `RareWeeksTest` has the seeds.
+- **What failed:** The first fix doubted only the dividends that had come. A tester of that change (a model) swept one out, dismissed the sweep, and then loaded the dividend: 20,100 for 20,000, with no flag.
+  The account's history now keeps that cut-off, and a dividend from before it is flagged `dividend_twice`, whatever its size: also if the dismissed cash was only a second copy. `soMayMoneyThatWasDismissedBeforeTheDividendCame` tests it.
 - **Weighed:** Flagging every unpaid dividend at each such dismissal would flag most accounts whose second copy of a trade is dismissed. The break keeps its currency, as the copy of a book that `why` uses has no terms to look it up in.
 - **Cost:** A false `dividend_in_break` if a second copy of a trade is dismissed under a statement that paid a dividend, or a future that was traded at just the statement's price while one is unpaid. An account's stored form has a new flag, which only version 5 sets.
 - **Left:** Dismissed trades that leave the holding as it was and lose just a dividend that has been paid. It passes for unpaid, as it does if [they never come](no-sign-in-the-back-office.md). No wide week has shown that.

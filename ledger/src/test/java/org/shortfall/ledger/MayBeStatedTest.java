@@ -286,6 +286,24 @@ class MayBeStatedTest {
         assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"cash, 20, true", "sweep, 20, true", "copy, 20, false", "cash, 40, false", "sweep, 40, false"})
+    void soMayMoneyThatWasDismissedBeforeTheDividendCame(String kind, long exHour, boolean flagged) {
+        if (kind.equals("sweep")) {
+            bookShares(30 * HOUR);
+        } else {
+            reconcile(30 * HOUR, 0);
+        }
+        dismiss(kind.equals("cash") ? cash(1, -100, "USD", 25 * HOUR) : FILL);
+        reconcile(60 * HOUR, 0);
+        desk.restart();
+        assertThat(causes("A")).isEmpty();
+        desk.send(new Dividend("d", 1, "X", ONE, exHour * HOUR));
+
+        assertThat(causes("A")).isEqualTo(flagged ? List.of(DIVIDEND_TWICE) : List.of());
+        assertThat(desk.cash("A")).isEqualByComparingTo("1100");
+    }
+
     @Test
     void sharesThatTheStatementBeforeLackedAreOwedNoEarlierDividend() {
         desk.send(new Dividend("d", 1, "Y", ONE, 20 * HOUR));

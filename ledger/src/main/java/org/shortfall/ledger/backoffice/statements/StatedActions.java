@@ -103,17 +103,18 @@ public record StatedActions(Sections state, Effects effects) {
                 : (account, amount, isTaken) -> {
                     Shown shown = history.get(account);
                     return stated.get(account) && shown != null
-                            ? find(shown.cashBreaksSince(exTimeNs, currency), amount, isTaken)
+                            ? find(shown, exTimeNs, currency, amount, isTaken)
                             : Lack.HAS_IT;
                 };
     }
 
-    private static Finding find(List<CashBreak> since, BigDecimal amount, LongPredicate isTaken) {
+    private static Finding find(Shown shown, long exTimeNs, int currency, BigDecimal amount, LongPredicate isTaken) {
+        List<CashBreak> since = shown.cashBreaksSince(exTimeNs, currency);
         return since.stream()
                 .filter(found -> found.isOf(amount) && !isTaken.test(found.position()))
                 .<Finding>map(found -> new LackedDividend.AsBreak(found.position()))
                 .findFirst()
-                .orElse(since.isEmpty() ? Lack.LACKED : Lack.UNKNOWN);
+                .orElse(since.isEmpty() && shown.offsetNs() < exTimeNs ? Lack.LACKED : Lack.UNKNOWN);
     }
 
     /** A comparison that has yet to be booked may have found this dividend as a break. */

@@ -72,7 +72,9 @@ record StatedMoney(Sections state) {
         return true;
     }
 
+    /** The statement may have had a dividend that the money offset, whether that is unpaid here or has yet to come. */
     private void doubtUnpaid(int account, int currency, BigDecimal amount, boolean isAnyAmount) {
+        state.history.hadOffsetMoney(account);
         Payment opposite =
                 new Payment(account, currency, amount, state.cutOffs.of(account).cashNs(), isAnyAmount);
         state.statedActions

@@ -63,6 +63,7 @@ public final class StatementHistory {
      * @param amendedNs when a trade from before a cut-off was last busted, corrected or charged in doubt, until a statement is later
      * @param foreignNs when a foreign balance was last opened by cash with no time
      * @param checkedNs the cut-off before the latest one, up to which its holdings are known
+     * @param offsetNs the latest cut-off whose cash agreed though its statement had money that the shard lacked, so that something else offset that
      */
     public record Shown(
             long openedNs,
@@ -72,8 +73,12 @@ public final class StatementHistory {
             long amendedNs,
             long foreignNs,
             long checkedNs,
-            @Nullable Included included) {
-        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null);
+            @Nullable Included included,
+            long offsetNs) {
+        private static final int INCLUDED = 1;
+        private static final int OFFSET = 2;
+
+        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null, 0);
 
         /** Those that may include cash of this time and currency. */
         List<CashBreak> cashBreaksSince(long timeNs, int currency) {
@@ -88,28 +93,39 @@ public final class StatementHistory {
                     .signed(each.currency)
                     .bytes(each.amount.setScale(Decimals.PLACES).unscaledValue().toByteArray())
                     .varint(each.position));
-            out.varint(amendedNs).varint(foreignNs).varint(checkedNs).bool(included != null);
+            out.varint(amendedNs)
+                    .varint(foreignNs)
+                    .varint(checkedNs)
+                    .u8((included == null ? 0 : INCLUDED) | (offsetNs == 0 ? 0 : OFFSET));
             if (included != null) {
                 out.varint(included.cutOffNs).varint(included.first.exTimeNs()).varint(included.first.instrument());
+            }
+            if (offsetNs != 0) {
+                out.varint(offsetNs);
             }
         }
 
         private static Shown read(ByteReader in) {
+            long openedNs = in.varint();
+            boolean isReconciled = in.bool();
+            long brokenNs = in.varint();
+            List<CashBreak> cashBreaks = Stream.generate(() -> new CashBreak(
+                            in.varint(),
+                            (int) in.signed(),
+                            new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
+                            in.varint()))
+                    .limit(in.varint())
+                    .toList();
+            long amendedNs = in.varint();
+            long foreignNs = in.varint();
+            long checkedNs = in.varint();
+            int present = in.u8();
+            Included included = (present & INCLUDED) == 0
+                    ? null
+                    : new Included(in.varint(), new Accrual(in.varint(), (int) in.varint()));
+            long offsetNs = (present & OFFSET) == 0 ? 0 : in.varint();
             return new Shown(
-                    in.varint(),
-                    in.bool(),
-                    in.varint(),
-                    Stream.generate(() -> new CashBreak(
-                                    in.varint(),
-                                    (int) in.signed(),
-                                    new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
-                                    in.varint()))
-                            .limit(in.varint())
-                            .toList(),
-                    in.varint(),
-                    in.varint(),
-                    in.varint(),
-                    in.bool() ? new Included(in.varint(), new Accrual(in.varint(), (int) in.varint())) : null);
+                    openedNs, isReconciled, brokenNs, cashBreaks, amendedNs, foreignNs, checkedNs, included, offsetNs);
         }
     }
 
@@ -128,9 +144,9 @@ public final class StatementHistory {
             Closed closed = state.cutOffs.of(account);
             if (state.bookedBreaks.lines.get(account) != null) {
                 List<CashBreak> unknown = List.of(CashBreak.unknown(closed.cashNs()));
-                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0, null));
+                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0, null, 0));
             } else if (closed.tradesNs() != 0) {
-                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null));
+                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null, 0));
             }
             noteAmendmentsAfter(account, closed.tradesNs());
         }
@@ -176,7 +192,8 @@ public final class StatementHistory {
                         old.amendedNs,
                         old.foreignNs,
                         checkedNs,
-                        old.included));
+                        old.included,
+                        old.offsetNs));
         noteAmendmentsAfter(account, cutOff.timeNs());
     }
 
@@ -216,7 +233,8 @@ public final class StatementHistory {
                         old.amendedNs,
                         old.foreignNs,
                         old.checkedNs,
-                        paid == null ? old.included : new Included(cutOffNs, paid.getFirst())));
+                        paid == null ? old.included : new Included(cutOffNs, paid.getFirst()),
+                        old.offsetNs));
     }
 
     /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
@@ -233,7 +251,24 @@ public final class StatementHistory {
                         old.amendedNs,
                         old.foreignNs,
                         old.checkedNs,
-                        old.included));
+                        old.included,
+                        old.offsetNs));
+    }
+
+    void hadOffsetMoney(int account) {
+        Shown old = of(account);
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        old.cashBreaks,
+                        old.amendedNs,
+                        old.foreignNs,
+                        old.checkedNs,
+                        old.included,
+                        state.cutOffs.of(account).cashNs()));
     }
 
     void forgetAmount(int account, CashBreak found) {
@@ -253,7 +288,8 @@ public final class StatementHistory {
                         old.amendedNs,
                         old.foreignNs,
                         old.checkedNs,
-                        old.included));
+                        old.included,
+                        old.offsetNs));
     }
 
     void setAmended(int account, long timeNs) {
@@ -268,7 +304,8 @@ public final class StatementHistory {
                         timeNs,
                         old.foreignNs,
                         old.checkedNs,
-                        old.included));
+                        old.included,
+                        old.offsetNs));
     }
 
     public void openedForeignBalance(int account, long timeNs) {
@@ -283,6 +320,7 @@ public final class StatementHistory {
                         old.amendedNs,
                         timeNs,
                         old.checkedNs,
-                        old.included));
+                        old.included,
+                        old.offsetNs));
     }
 }
