@@ -3,6 +3,8 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.Invariant.check;
 
+import org.shortfall.consensus.LogRecord.Condition;
+
 /** A voter's term, which terms it may still vote in, and how far its disk is trusted. */
 final class Standing {
     /** How long a voter that has led badly, by a slow disk or by entries that did not arrive, leaves that to others. */
@@ -42,14 +44,14 @@ final class Standing {
     private long diskSlowAt = AwakeClock.NEVER;
     private long undeliveredAt = AwakeClock.NEVER;
 
-    Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged) {
+    Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged, boolean unused) {
         this.disk = disk;
         this.clock = clock;
         this.term = term;
         this.spentTerm = term;
-        this.owesFirstVote = term == 0;
+        this.owesFirstVote = unused;
         this.trust = damaged ? Trust.DAMAGED : Trust.UNVERIFIED;
-        this.termWrite = disk.writeHardState(term, damaged);
+        this.termWrite = writeHardState();
     }
 
     long term() {
@@ -82,13 +84,19 @@ final class Standing {
         return era == Eras.of(end.term()) || era == ownEra || era == peersEra;
     }
 
-    /** Whether this disk had seen no term at the start, and the shard's first election can't do without this boot's vote. */
+    /** Whether this disk has had no part in any election, although the shard's first can't do without it. */
     boolean owesFirstVote() {
         return owesFirstVote && trust == Trust.UNVERIFIED;
     }
 
-    void noteVoted() {
-        owesFirstVote = false;
+    /** A vote waits for this to be on disk, as it does for its term. */
+    void oweNoFirstVote() {
+        if (owesFirstVote) {
+            owesFirstVote = false;
+            if (Math.max(term, pledgedTerm) > 0) {
+                termWrite = writeHardState();
+            }
+        }
     }
 
     void markDamaged() {
@@ -170,6 +178,7 @@ final class Standing {
         boolean wasDamaged = trust == Trust.DAMAGED;
         trust = Trust.VERIFIED;
         untraced = false;
+        oweNoFirstVote();
         if (wasDamaged) {
             repairWrite = writeHardState();
         }
@@ -184,7 +193,9 @@ final class Standing {
     }
 
     long writeHardState() {
-        return disk.writeHardState(Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
+        long stored = Math.max(term, pledgedTerm);
+        Condition intact = stored > 0 && owesFirstVote ? Condition.UNUSED : Condition.SOUND;
+        return disk.writeHardState(stored, trust == Trust.DAMAGED ? Condition.DAMAGED : intact);
     }
 
     void retire() {
@@ -221,7 +232,7 @@ final class Standing {
 
     void setAwaitsFounding(boolean awaits) {
         // Two nodes may begin a forked shard without the third.
-        owesFirstVote = false;
+        oweNoFirstVote();
         awaitsFounding = awaits;
     }
 

@@ -24,7 +24,8 @@ record Voter(
         EntryLog log = new EntryLog(start, settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
-        Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
+        Standing standing =
+                new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged(), fold.isUnused());
         if (found == DiskState.UNTRACED) {
             standing.markUntraced();
         }

@@ -143,6 +143,24 @@ class RestartTest {
     }
 
     @Test
+    void alsoIfOneLearnsTheTermFromTheOtherAndThenRestarts() {
+        saveOnAAndBOnly();
+        cluster.crash(A, B, C);
+        cluster.network.heal();
+        cluster.disks[A] = new SimDisk();
+        cluster.disks[B] = new SimDisk();
+        cluster.start(A, C);
+        cluster.runMs(500);
+        cluster.crash(C);
+        cluster.start(B);
+        cluster.runMs(500);
+        cluster.restart(B);
+        cluster.start(C);
+        assertThat(cluster.acceptsWrites()).isFalse();
+        assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");
+    }
+
+    @Test
     void oneSuchDiskIsDamagedUntilItHasCaughtUp() {
         assertThat(cluster.acceptsWrites()).isTrue();
         cluster.restartWith(C, new SimDisk());
