@@ -197,10 +197,10 @@ These have **a fix left to try**. The first fourteen can lose an input or give a
 | [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | Name each node in the parent's journal before it first votes. A new disk of a node that is named there is damaged | A late node is not named, so the two cases differ |
 | [A replaced machine that wakes up](bugs/replaced-machine-wakes-up.md) | Journal each verified boot, which gives boots an order | Its page says that it was not tried |
 | [Two recoveries in one second](bugs/two-recoveries-in-one-second.md), once in 2,048 | A long random id for each recovery, kept beside the term | Only the term is short of bits, and a fix may change a format |
-| [An unpriced summary's name](bugs/file-doubles-unpriced-spread.md) that takes the ExecID of a leg still to come, which is then lost | Pair a leg first with the summary of its own ExecID, or undo those names | It came with that fix, and has no argument |
+| [A file under the ExecID of a summary with no leg prices](bugs/file-doubles-unpriced-spread.md) | A name that only a file's row meets | A first fix lost fills, and was undone after this check. Its tests are now expected to fail |
 | [A venue that logged out under 0.4.0 and lost its store](bugs/upgrade-hides-lost-store.md) | Have the node that had the session journal its bookmark, and flag even afterwards | It was dropped as that node may be late or gone. Only the second leaves no sign |
 | [A report that was booked by hand under 0.4.0](bugs/upgrade-books-dismissed-report.md), in the cases that are left | Flag amendments, the last 5 s and a node with an old file too | The flag would come once for each upgrade. Only one case has a test |
-| A shard's numbers are not heard after [two recoveries, one on a fast clock](bugs/recovery-after-fast-clocks-drops-firm-inputs.md) | Name the recovery in the shared numbers, as in firm-wide batches | It was not tried. Only one of the two accounts is flagged |
+| A shard's numbers are not heard after [two recoveries, one on a fast clock](bugs/fast-clock-recovery-mutes-numbers.md) | Name the recovery in the shared numbers, as in firm-wide batches | It was not tried. Only one of the two accounts is flagged |
 | [A number that is used again after a fork in a recovery](bugs/shard-lacks-others-numbers.md) | Let a child tell the numbers that it saved itself from those that it was forked with | It is no ordinary day, and the options were only weighed |
 | Legs that are timed over a second from their summary, [in a file](bugs/file-doubles-unpriced-spread.md) or [under another date](bugs/second-name-under-other-date.md) | Keep an alias's own time, and flag a row under the ExecID of a summary that named no leg | The ExecID is a sign, and no fix was tried |
 | [A crossed merger whose ratio comes last](bugs/merger-crosses-new-symbol.md) | Keep the crossed pair, and judge it again when a split comes | The one attempt flagged it with no split at all |

@@ -1,10 +1,12 @@
-# The day's file doubled a spread whose summary had no leg prices
+# The day's file doubles a spread whose summary had no leg prices
+
+Open: a fix was undone.
 
 - **Found by:** a tester of the connectors (a model).
 - **How it showed:** The legs were booked from their own reports. A file had them under the summary's ExecID, and both were saved again, with no flag.
 - **Cause:** Only a summary with leg prices made its ExecID a name of its legs.
-- **Fix:** On each side, such a summary's ExecID becomes a name of its order's oldest free leg of the same time. A file's row is then a `duplicate`, or a flagged `conflict` if the figures differ. If the file came first, the name is the conflict.
-- **Wrong guesses:** Naming only the leg that bears the charges leaves the other side's row to be booked. A plain alias lets a bust of the summary undo one leg, so the shard tells this name by the hint that it goes through.
-- **Test:** `TradesSentAgainTest`, whose cases with a file failed without the fix.
-- **Left:** Legs whose time is over a second from their summary's get no name, and `aFileDoesNotDoubleLegsThatHadAnotherTimeThanTheirSummary` is expected to fail. Of two legs on one side, the second's row is a `conflict`.
-- **Cost:** Two more aliases in the journal for each side of such a summary.
+- **Tried:** On each side, such a summary's ExecID became a name of its order's oldest free leg of the same time, so that a file's row was a `duplicate` or a flagged `conflict`.
+- **Why it was undone:** A second tester (a model) used a venue whose legs have their summary's ExecID. The name took the ExecID of a leg that was still to come, and that fill was lost with no flag, with no file involved. Pairing a leg first with the summary of its own ExecID does not help when the leg comes before that summary. `noSummaryTakesTheExecIdOfALegThatIsStillToCome` keeps that case.
+- **Other wrong guesses:** Naming only the leg that bears the charges leaves the other side's row to be booked. A plain alias lets a bust of the summary undo one leg.
+- **Left to try:** a name that only a file's row meets, and that a report over FIX passes by.
+- **Test:** the cases of `TradesSentAgainTest` with such a file are expected to fail.

@@ -17,4 +17,5 @@ A shard that `reshard` made may begin with two nodes. Its nodes ask their peers 
 | Tried for such a shard | Result |
 |---|---|
 | The same rule | Seeds 43 and 215 of `SimulationTest` never healed: a late third node and one bad disk made two damaged |
-| A new bit in the pre-vote, so that only two new disks together count as damaged | Seed 215 still never healed. A late node and one copy from before the first election are just such a pair, and only one disk is bad. No node can tell the two cases apart |
+| A new bit in the pre-vote, so that only two new disks together count as damaged | Seed 215 still never healed. A late node and one copy from before the first election are just such a pair, and only one disk is bad. The three nodes can't tell the two cases apart |
+| Naming each node in the parent's journal before it first votes | Not tried |

@@ -75,7 +75,7 @@ class TradesSentAgainTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"S", "12S", "U12"})
+    @ValueSource(strings = {"S", "12S"})
     void aFileMayGiveASummarysLegsUnderItsOtherDate(String forms) {
         play(forms, "");
         assertThat(load("S", day.plusDays(1), 10)).containsOnly(Outcome.DUPLICATE);
@@ -95,7 +95,7 @@ class TradesSentAgainTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"S", "12S", "U12"})
+    @ValueSource(strings = {"S", "12S"})
     void aSpreadThatFollowsAFileOfItsOtherDateIsFlagged(String forms) {
         load("S", day, 10);
         play(forms, nextDate);
@@ -126,6 +126,9 @@ class TradesSentAgainTest {
             strings = {
                 "U12", "12U", "1U2", "U/1/2", "1/2/U", "U!12", "U1!2", "12!U", "U12!U12", "U56", "56U", "5U6", "5!6U"
             })
+    @ExpectedToFail(
+            value = "The ExecID of a summary with no leg prices is no name of its legs",
+            withExceptions = AssertionError.class)
     void aFileMayGiveTheLegsOfASummaryWithNoPricesUnderItsExecId(String forms) {
         for (String fields : List.of("", "12=4")) {
             open();
@@ -137,6 +140,9 @@ class TradesSentAgainTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"U12V34", "UV1234", "1234UV", "12U!34V"})
+    @ExpectedToFail(
+            value = "The ExecID of a summary with no leg prices is no name of its legs",
+            withExceptions = AssertionError.class)
     void eachOfTwoSuchSummariesInOneSecondHasItsOwnLegs(String forms) {
         play(forms, "");
         assertThat(load("S", day, 10)).containsOnly(Outcome.DUPLICATE);
@@ -153,6 +159,9 @@ class TradesSentAgainTest {
 
     @ParameterizedTest
     @CsvSource({"'', U12", "'', 12U", "U, 12"})
+    @ExpectedToFail(
+            value = "The ExecID of a summary with no leg prices is no name of its legs",
+            withExceptions = AssertionError.class)
     void legsThatFollowSuchAFileFlagTheirAccount(String before, String after) {
         play(before, "");
         load("S", day, 10);
@@ -165,6 +174,16 @@ class TradesSentAgainTest {
     void aPlainBustOfSuchASummaryUndoesNoLeg(String forms) {
         play(forms, "");
         assertHolds(true, "ACME 10", "BETA -10");
+    }
+
+    @Test
+    void noSummaryTakesTheExecIdOfALegThatIsStillToCome() {
+        book(summary("17=S", UNPRICED), summary("17=T", UNPRICED));
+        for (String execId : List.of("T", "S")) {
+            book(report("442=2|17=" + execId));
+            book(sale("442=2|17=" + execId));
+        }
+        assertHolds(false, "ACME 20", "BETA -20");
     }
 
     @Test

@@ -25,9 +25,6 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** Begins an alias that only helps to find a leg. If several legs are given the same one, the first keeps it. */
     public static final String HINT = "hint of ";
 
-    /** Goes before the ExecID of a summary with no leg prices, in a name of its first leg on each side. */
-    public static final String LEG_OF_UNPRICED = HINT + "a leg of ";
-
     /** Whether a name is made of an order's id or a trade's figures, so that two venues' trades can share it. */
     public static boolean isMadeUp(String execId) {
         return execId.startsWith(FIRST_FILL) || execId.startsWith(HINT);

@@ -11,7 +11,6 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
-import org.shortfall.model.OrderFill;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.model.UnbookedReport;
@@ -65,22 +64,6 @@ record Namesakes(Sightings sightings) {
                 .map(Execution::id)
                 .filter(leg -> named.add(leg.side()))
                 .map(leg -> new ExecutionAlias(leg.withExecId(spread.id().execId()), leg.execId()))
-                .toList();
-    }
-
-    /**
-     * The same for a summary with no leg prices, once it and a leg have both come. The name goes by way of a hint, so two copies of a
-     * session that chose different legs agree, and only a file that came first makes it a conflict.
-     */
-    static List<ExecutionAlias> namesOfUnpriced(SpreadOrder order, List<ExecutionId> legsOrSummaries) {
-        return legsOrSummaries.stream()
-                .flatMap(id -> order.unpricedPairOf(id).stream())
-                .flatMap(pair -> {
-                    ExecutionId hint = pair.summary().derived(OrderFill.LEG_OF_UNPRICED);
-                    return Stream.of(
-                            new ExecutionAlias(hint, pair.leg().execId()),
-                            new ExecutionAlias(pair.summary(), hint.execId()));
-                })
                 .toList();
     }
 

@@ -251,12 +251,6 @@ final class Planner {
             plan.notes.addAll(namesakes.inOtherAccounts(spread.legs().getFirst()));
         }
         Step step = step(notice, extras, wasRefused, plan.meaning);
-        if (notice instanceof Notice.Spread spread && spread.legs().isEmpty()) {
-            spreads.of(notice.account())
-                    .orderOf(spread.id(), spread.order())
-                    .ifPresent(order -> plan.later.addAll(
-                            Namesakes.namesOfUnpriced(order, UnpricedCharges.onEitherSide(spread.id()))));
-        }
         step.reports().forEach(plan.reports::add);
         step.notes().forEach(note -> addNote(note, plan));
         if (notice instanceof Notice.Spread spread
@@ -290,10 +284,9 @@ final class Planner {
         };
         extras.details(charged, notice).forEach(details -> addNote(details, plan));
         if (notice instanceof Notice.Traded traded) {
-            spreads.of(charged.account()).orderOf(charged, traded.order()).ifPresent(order -> {
-                unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan));
-                plan.later.addAll(Namesakes.namesOfUnpriced(order, List.of(charged)));
-            });
+            spreads.of(charged.account())
+                    .orderOf(charged, traded.order())
+                    .ifPresent(order -> unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan)));
         }
         if (extras.flaw().isEmpty()) {
             return plan;

@@ -31,8 +31,6 @@ final class SpreadOrder {
     private final Map<ExecutionId, ExecutionId> bearers = new HashMap<>();
     private final Map<ExecutionId, FillTrace> summaries = new HashMap<>();
 
-    private final UnpricedNames names = new UnpricedNames();
-
     boolean hasSummary;
     boolean hasMarkedLeg;
     private boolean hasReport;
@@ -53,7 +51,7 @@ final class SpreadOrder {
             if (isSummary) {
                 summarised.putIfAbsent(leg.id(), leg);
             } else {
-                addReported(leg, trace.isLaterLeg(), trace.isBooked());
+                addReported(leg, trace.isLaterLeg());
             }
         }
         if (isSummary
@@ -61,7 +59,6 @@ final class SpreadOrder {
                 && trace.fills().isEmpty()) {
             unpriced.computeIfAbsent(secondOf(trace.timeNs()), _ -> new LinkedHashMap<>())
                     .put(trace.id(), trace);
-            names.addSummary(trace.id(), trace.timeNs());
             legsFor(trace).findFirst().ifPresent(leg -> give(trace, leg));
         }
     }
@@ -70,11 +67,8 @@ final class SpreadOrder {
         return !firstInstrument.isEmpty() && !firstInstrument.equals(leg.instrument());
     }
 
-    void addReported(Execution leg, boolean isLaterLeg, boolean isBooked) {
+    void addReported(Execution leg, boolean isLaterLeg) {
         hasReport = true;
-        if (isBooked && !reported.containsKey(leg.id())) {
-            names.addLeg(leg.id(), leg.timeNs());
-        }
         if (reported.putIfAbsent(leg.id(), leg) == null && !isLaterLeg && !isLaterLeg(leg)) {
             firstInstrument = leg.instrument();
             firstLegs
@@ -82,11 +76,6 @@ final class SpreadOrder {
                     .add(leg);
             waitingFor(leg).findFirst().ifPresent(summary -> give(summary, leg.id()));
         }
-    }
-
-    /** See {@link UnpricedNames}. Empty if a leg has the summary's ExecID already, as at some venues. */
-    Optional<UnpricedNames.Pair> unpricedPairOf(ExecutionId legOrSummary) {
-        return names.of(legOrSummary).filter(pair -> !reported.containsKey(pair.summary()));
     }
 
     boolean has(FillTrace trace) {
@@ -134,11 +123,11 @@ final class SpreadOrder {
                 .filter(summary -> isSameTime(summary.timeNs(), leg.timeNs()));
     }
 
-    static long secondOf(long timeNs) {
+    private static long secondOf(long timeNs) {
         return TimeUnit.NANOSECONDS.toSeconds(timeNs);
     }
 
-    static Stream<Long> around(long timeNs) {
+    private static Stream<Long> around(long timeNs) {
         return LongStream.rangeClosed(secondOf(timeNs) - 1, secondOf(timeNs) + 1)
                 .boxed();
     }

@@ -441,8 +441,7 @@ final class Spreads {
         SpreadOrder known = recent.get(key);
         SpreadOrder order = known == null ? new SpreadOrder() : known;
         if (known == null) {
-            plain.of(report, name, Integer.MAX_VALUE)
-                    .forEach(fill -> order.addReported(fill, order.isLaterLeg(fill), true));
+            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.addReported(fill, order.isLaterLeg(fill)));
         }
         recentFills -= known == null ? 0 : known.size();
         order.turn = known != null && known.turn == turns() ? turns() : nextTurn();

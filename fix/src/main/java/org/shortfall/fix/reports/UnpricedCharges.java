@@ -92,7 +92,7 @@ record UnpricedCharges(Sightings sightings) {
         return true;
     }
 
-    static List<ExecutionId> onEitherSide(ExecutionId id) {
+    private static List<ExecutionId> onEitherSide(ExecutionId id) {
         return Stream.of(Side.values())
                 .map(side -> new ExecutionId(id.source(), id.tradeDate(), id.execId(), id.account(), side))
                 .toList();

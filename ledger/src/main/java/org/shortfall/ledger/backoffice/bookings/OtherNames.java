@@ -84,7 +84,7 @@ record OtherNames(Sections state) {
         return areKnown()
                 && state.reports.get(id) instanceof Kept.Link link
                 && link.isAlias()
-                && (!legsOf(id).isEmpty() || has(id.derived(OrderFill.LEG_OF_UNPRICED)));
+                && !legsOf(id).isEmpty();
     }
 
     private List<Trade> legsOf(ExecutionId summary) {
