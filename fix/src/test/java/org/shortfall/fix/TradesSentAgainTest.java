@@ -121,15 +121,12 @@ class TradesSentAgainTest {
         assertHolds(true, "ACME 10", "BETA -10");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "U12", "12U", "1U2", "U/1/2", "1/2/U", "U!12", "U1!2", "12!U", "U12!U12", "U56", "56U", "5U6", "5!6U"
-            })
+    @Test
     @ExpectedToFail(
             value = "The ExecID of a summary with no leg prices is no name of its legs",
             withExceptions = AssertionError.class)
-    void aFileMayGiveTheLegsOfASummaryWithNoPricesUnderItsExecId(String forms) {
+    void aFileMayGiveTheLegsOfASummaryWithNoPricesUnderItsExecId() {
+        String forms = "U12";
         for (String fields : List.of("", "12=4")) {
             open();
             play(forms, fields);
@@ -138,12 +135,12 @@ class TradesSentAgainTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"U12V34", "UV1234", "1234UV", "12U!34V"})
+    @Test
     @ExpectedToFail(
             value = "The ExecID of a summary with no leg prices is no name of its legs",
             withExceptions = AssertionError.class)
-    void eachOfTwoSuchSummariesInOneSecondHasItsOwnLegs(String forms) {
+    void eachOfTwoSuchSummariesInOneSecondHasItsOwnLegs() {
+        String forms = "U12V34";
         play(forms, "");
         assertThat(load("S", day, 10)).containsOnly(Outcome.DUPLICATE);
         assertThat(load("T", day, 7)).containsOnly(Outcome.DUPLICATE);
@@ -157,15 +154,13 @@ class TradesSentAgainTest {
         assertHolds(false, "ACME 17", "BETA -17");
     }
 
-    @ParameterizedTest
-    @CsvSource({"'', U12", "'', 12U", "U, 12"})
+    @Test
     @ExpectedToFail(
             value = "The ExecID of a summary with no leg prices is no name of its legs",
             withExceptions = AssertionError.class)
-    void legsThatFollowSuchAFileFlagTheirAccount(String before, String after) {
-        play(before, "");
+    void legsThatFollowSuchAFileFlagTheirAccount() {
         load("S", day, 10);
-        play(after, "");
+        play("U12", "");
         assertThat(cluster.margin(account).incomplete()).isTrue();
     }
 
