@@ -49,3 +49,26 @@ By testers (models) who wrote none of the code. The first had three more changes
 The tester judged the checker wrong in the last three. Its workload moves a rate back and forth with whole rows, which are now refused as old, and it counts those as applied. It also reported
 `bust_after_statement`, and there it was right: [that flag was false](bugs/booked-fill-taken-for-a-bust.md). With both filtered out of copies of the records, those checks pass, and two others trip on the filter. The checker has not been mended, so no run has passed on that commit.
 That a plain workload meets this refusal counts against the rule, which should be weighed again.
+
+## The last runs
+
+A tester (a model) adapted the original recorder afresh, and [another model checked that](checked-tests.md). A third ran it unchanged on the release's code. Each run dealt 5 to 10 faults on a busy machine.
+None lost or doubled an acknowledged input, or gave a wrong figure, an understated age or a read out of order.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 8f1009dd | 101, 102 | The first failed and the second was stopped, both before the adaptation was complete |
+| 8f1009dd | 103; 104, quick; 108 | Passed |
+| 8f1009dd | 105, 106 | Failed two checks each. They pass after two changes to the checker that followed those runs. One excuses a short false `reset-COMPID` |
+| 8f1009dd | 107 | Failed: a false loss, after two copies logged on together and one's node was killed. It has no test |
+| 20e45947 | 901, 902; 904, quick | Passed |
+| 20e45947 | 903 | Failed: 6 of 10,110 answers had a gap that the checker found undue, a second after a site was paused. The cause was not traced |
+
+## The scripts of release 0.4.0's bugs
+
+On 8f1009dd, 182 of the 195 passed, and one showed [an open wait](bugs/waits-with-two-sites-running.md). Twelve could not run, as a token must now name its scope and the link protocol is version 7.
+Copies with only those two changes passed there and on 20e45947.
+
+## Tests that were run without their fix
+
+`ReturnTest`, the cases of `BookerTest` for an ExecID's zeros and for two sources, those of `DropCopyInputsTest` for waiting rows, and those of `UnclearFilesTest` in 8b061cf1 and 173b052f each failed with the fix taken out.
