@@ -165,7 +165,7 @@ One adapted run of six still fails, for a false loss that is a known issue.
 |---|---|
 | [Index options whose names hide their series](bugs/two-roots-settle-alike.md) | Holds. The other world is an ordinary vertical spread, and a confirmation would be due with each new strike |
 | [A returning shard takes a revoked token](bugs/returning-shard-takes-revoked-token.md) | Holds for refusing the token. It does not weigh a flag afterwards, which an ordinary day would never raise |
-| [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | **Falls short.** Both attempts were real, but used only what the shard's own nodes know. The parent's journal could tell a late node from a lost one |
+| [Two nodes that are installed again, in a forked shard or with a restart](bugs/two-nodes-installed-again.md) | **Falls short.** Both attempts were real, but used only what the shard's own nodes know. The parent's journal could tell a late node from a lost one |
 
 ## Bugs that were judged to be none
 

@@ -5,7 +5,7 @@
 - **Cause:** only a missing folder counted as empty. One that had never been started passed for sound, as it must for a new cluster, so all three nodes could elect.
 - **Fix:** a cluster's first election takes all three votes. So a node that starts with no term on its disk, and hears of a leader or an entry before it has voted, stands in for a lost disk. It records itself as damaged until it has caught up. Two such wait for an operator, whose attestation marks the shard `recovered`.
 - **Test:** `RestartTest.twoDisksAsTheyWereFirstMadeWaitLikeEmptyOnes` and `oneSuchDiskIsDamagedUntilItHasCaughtUp` failed without it. The rule only takes votes away, and the Spin model already lets any disk be old, so the model is unchanged.
-- **A wrong guess:** at first a disk counted as new only while it had no term, as a peer sends its term and its entries within a heartbeat. A second tester (a model) let one new node learn the term from the other, restarted it, and lost 90 fills again. The record of the term now says that the disk is unused, until it votes. `alsoIfOneLearnsTheTermFromTheOtherAndThenRestarts` failed without that.
+- **A wrong guess:** at first a disk counted as new only while it had no term, as a peer sends its term and its entries within a heartbeat. A second tester (a model) let one new node learn the term from the other, restarted it, and lost 90 fills again. That is still open, and `alsoIfOneLearnsTheTermFromTheOtherAndThenRestarts` is expected to fail. Commit 6cbc929d mended it, by noting in the term's record that the disk has not voted. It was undone, as two of the simulator's tests then failed, `FullLogTest` and one case of `FlowControlTest`, and there was no time to find why. Its one more write at the first election may only have shifted their timing.
 - **A changed test:** `RecoveryTest.aBackupFromBeforeARecoveryWithNoEraIsSetAside` had used this very bug to stage a recovery by 0.4.0. It now attests two disks as intact, as 0.4.0's recovery did.
 - **Cost:** none in a cluster that has been started with all its nodes.
 

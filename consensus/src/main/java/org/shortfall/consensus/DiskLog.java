@@ -55,8 +55,8 @@ final class DiskLog {
         pending.add(new Pending(write(new LogRecord.Reset(recordedCommit), 0), recordedCommit));
     }
 
-    long writeHardState(long term, LogRecord.Condition condition) {
-        return write(new LogRecord.HardState(term, condition), 0);
+    long writeHardState(long term, boolean damaged) {
+        return write(new LogRecord.HardState(term, damaged), 0);
     }
 
     /**

@@ -123,7 +123,7 @@ final class Election {
         if (!won && hasWinningVotes()) {
             won = true;
             standing.spendTerm();
-            standing.oweNoFirstVote();
+            standing.noteVoted();
         }
         if (won) {
             boolean ready = canLead && standing.termIsDurable();
@@ -167,7 +167,7 @@ final class Election {
             enterTerm.accept(term);
         }
         standing.spendThrough(term);
-        standing.oweNoFirstVote();
+        standing.noteVoted();
         ballot = new Ballot(voter.link(candidate), term);
         spokeAt = AwakeClock.NEVER;
         repeat(ballot);

@@ -16,7 +16,7 @@ public final class LogFold {
     private final ArrayDeque<Entry> tail = new ArrayDeque<>();
     private long commitIndex;
     private long term;
-    private LogRecord.Condition condition = LogRecord.Condition.SOUND;
+    private boolean damaged;
     private Fit fit = Fit.JOINED;
 
     /** How the records read last relate to the committed prefix. */
@@ -46,7 +46,7 @@ public final class LogFold {
             }
             case LogRecord.HardState state -> {
                 term = Math.max(term, state.term());
-                condition = state.condition();
+                damaged = state.damaged();
             }
             case LogRecord.CommitMark(long commit) -> commitThrough(commit);
             case LogRecord.Reset(long index) -> {
@@ -94,11 +94,7 @@ public final class LogFold {
 
     /** Whether the node has lost something that it has yet to get back from its peers. */
     public boolean damaged() {
-        return condition == LogRecord.Condition.DAMAGED || hasGap();
-    }
-
-    boolean isUnused() {
-        return term == 0 || condition == LogRecord.Condition.UNUSED;
+        return damaged || hasGap();
     }
 
     /** Whether a reset record must be written before the next entry can follow the committed prefix. */

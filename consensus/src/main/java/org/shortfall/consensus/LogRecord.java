@@ -14,14 +14,7 @@ sealed interface LogRecord {
     record Appended(Entry entry, long commitIndex) implements LogRecord {}
 
     /** There is no vote here, because a node never votes in a term that it reached before it started. */
-    record HardState(long term, Condition condition) implements LogRecord {}
-
-    enum Condition {
-        SOUND,
-        DAMAGED,
-        /** The term was only heard of. See {@link Standing#owesFirstVote}. */
-        UNUSED
-    }
+    record HardState(long term, boolean damaged) implements LogRecord {}
 
     record CommitMark(long commitIndex) implements LogRecord {}
 
@@ -36,8 +29,8 @@ sealed interface LogRecord {
                         .numbers(entry.index(), entry.term(), commitIndex)
                         .bytes(entry.payload())
                         .finish();
-            case HardState(long term, Condition condition) ->
-                out.kind(HARD_STATE).numbers(term).choice(condition).finish();
+            case HardState(long term, boolean damaged) ->
+                out.kind(HARD_STATE).numbers(term).flag(damaged).finish();
             case CommitMark(long commitIndex) ->
                 out.kind(COMMIT_MARK).numbers(commitIndex).finish();
             case Reset(long index) -> out.kind(RESET).numbers(index).finish();
@@ -55,7 +48,7 @@ sealed interface LogRecord {
                         long commitIndex = in.number();
                         yield new Appended(new Entry(index, term, in.bytes()), commitIndex);
                     }
-                    case HARD_STATE -> new HardState(in.number(), in.choice(Condition.values()));
+                    case HARD_STATE -> new HardState(in.number(), in.flag());
                     case COMMIT_MARK -> new CommitMark(in.number());
                     case RESET -> new Reset(in.number());
                     default -> throw in.malformed("unknown kind " + kind);

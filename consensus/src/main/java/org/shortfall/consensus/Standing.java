@@ -3,8 +3,6 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.Invariant.check;
 
-import org.shortfall.consensus.LogRecord.Condition;
-
 /** A voter's term, which terms it may still vote in, and how far its disk is trusted. */
 final class Standing {
     /** How long a voter that has led badly, by a slow disk or by entries that did not arrive, leaves that to others. */
@@ -44,14 +42,14 @@ final class Standing {
     private long diskSlowAt = AwakeClock.NEVER;
     private long undeliveredAt = AwakeClock.NEVER;
 
-    Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged, boolean unused) {
+    Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged) {
         this.disk = disk;
         this.clock = clock;
         this.term = term;
         this.spentTerm = term;
-        this.owesFirstVote = unused;
+        this.owesFirstVote = term == 0;
         this.trust = damaged ? Trust.DAMAGED : Trust.UNVERIFIED;
-        this.termWrite = writeHardState();
+        this.termWrite = disk.writeHardState(term, damaged);
     }
 
     long term() {
@@ -84,19 +82,13 @@ final class Standing {
         return era == Eras.of(end.term()) || era == ownEra || era == peersEra;
     }
 
-    /** Whether this disk has had no part in any election, although the shard's first can't do without it. */
+    /** Whether this disk had seen no term at the start, and the shard's first election can't do without this boot's vote. */
     boolean owesFirstVote() {
         return owesFirstVote && trust == Trust.UNVERIFIED;
     }
 
-    /** A vote waits for this to be on disk, as it does for its term. */
-    void oweNoFirstVote() {
-        if (owesFirstVote) {
-            owesFirstVote = false;
-            if (Math.max(term, pledgedTerm) > 0) {
-                termWrite = writeHardState();
-            }
-        }
+    void noteVoted() {
+        owesFirstVote = false;
     }
 
     void markDamaged() {
@@ -178,7 +170,6 @@ final class Standing {
         boolean wasDamaged = trust == Trust.DAMAGED;
         trust = Trust.VERIFIED;
         untraced = false;
-        oweNoFirstVote();
         if (wasDamaged) {
             repairWrite = writeHardState();
         }
@@ -193,9 +184,7 @@ final class Standing {
     }
 
     long writeHardState() {
-        long stored = Math.max(term, pledgedTerm);
-        Condition intact = stored > 0 && owesFirstVote ? Condition.UNUSED : Condition.SOUND;
-        return disk.writeHardState(stored, trust == Trust.DAMAGED ? Condition.DAMAGED : intact);
+        return disk.writeHardState(Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
     }
 
     void retire() {
@@ -232,7 +221,7 @@ final class Standing {
 
     void setAwaitsFounding(boolean awaits) {
         // Two nodes may begin a forked shard without the third.
-        oweNoFirstVote();
+        owesFirstVote = false;
         awaitsFounding = awaits;
     }
 

@@ -24,8 +24,7 @@ record Voter(
         EntryLog log = new EntryLog(start, settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
-        Standing standing =
-                new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged(), fold.isUnused());
+        Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
         if (found == DiskState.UNTRACED) {
             standing.markUntraced();
         }

@@ -17,7 +17,7 @@ class FormatTest {
     private static final Entry ENTRY = new Entry(300, 7, new byte[] {1, 2, 3});
     private static final List<LogRecord> RECORDS = List.of(
             new LogRecord.Appended(ENTRY, 298),
-            new LogRecord.HardState(7, LogRecord.Condition.DAMAGED),
+            new LogRecord.HardState(7, true),
             new LogRecord.CommitMark(1L << 40),
             new LogRecord.Reset(5));
     private static final List<Envelope> ENVELOPES = List.<Message>of(

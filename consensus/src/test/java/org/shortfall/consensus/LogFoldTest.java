@@ -70,10 +70,8 @@ class LogFoldTest {
 
     @Test
     void theLatestHardStateCounts() {
-        assertThat(fold(0, 0, new HardState(3, LogRecord.Condition.DAMAGED)).damaged())
-                .isTrue();
-        LogFold fold =
-                fold(0, 0, new HardState(3, LogRecord.Condition.DAMAGED), new HardState(4, LogRecord.Condition.SOUND));
+        assertThat(fold(0, 0, new HardState(3, true)).damaged()).isTrue();
+        LogFold fold = fold(0, 0, new HardState(3, true), new HardState(4, false));
         assertThat(fold.damaged()).isFalse();
         assertThat(fold.term()).isEqualTo(4);
     }
