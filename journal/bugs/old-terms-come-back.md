@@ -9,5 +9,4 @@
 - **Wrong guess:** I took any account's row with cash for a file's. The random journals send other cash each time with a new method, and mean it. I also counted the feed, which refused the correction of a mistyped one.
 - **Since:** The refusal also met [true returns](true-return-refused-as-old.md), and is now a flag. The tests are in `OldTermsTest`.
 - **Left:** An old row that only changes terms is, byte for byte, the row by which a desk goes back when a rise in margin ends. Only a date on every row could tell. `anOldChangeIsNoticedToo` is expected to fail.
-  Only a date on every row could tell. `anOldChangeIsRefusedToo` is expected to fail.
 - **Cost:** Loading the master file again no longer undoes a change that was made by hand.
