@@ -36,7 +36,7 @@ public final class ShardRoom {
 
     private static final HeapRoom.Level[] LEVELS = HeapRoom.Level.values();
 
-    private record Member(String name, HeapRoom.Level heap, boolean hasFullDisk, long heardNs) {
+    private record Member(String name, HeapRoom.Level heap, long heapBytes, boolean hasFullDisk, long heardNs) {
         boolean hasFullHeap() {
             return heap == HeapRoom.Level.FULL || heap == HeapRoom.Level.SPENT;
         }
@@ -142,7 +142,7 @@ public final class ShardRoom {
     /** Returns whether this member's {@link #report} has changed, so that its peers should hear at once. */
     public boolean review(long nowNs) {
         Member before = members[self];
-        Member own = new Member(names.get(self), heap.level(), disk.isFull(), nowNs);
+        Member own = new Member(names.get(self), heap.level(), heap.sizeBytes(), disk.isFull(), nowNs);
         members[self] = own;
         decide(nowNs);
         return before != null && (before.heap != own.heap || before.hasFullDisk != own.hasFullDisk);
@@ -150,12 +150,17 @@ public final class ShardRoom {
 
     @SuppressWarnings("EnumOrdinal") // The link's handshake versions this numbering.
     public byte[] report() {
-        return new ByteWriter().u8(heap.level().ordinal()).bool(disk.isFull()).toArray();
+        return new ByteWriter()
+                .u8(heap.level().ordinal())
+                .varint(heap.sizeBytes())
+                .bool(disk.isFull())
+                .toArray();
     }
 
     public void onReport(int member, byte[] report, long nowNs) {
         ByteReader in = new ByteReader(report);
-        Member reported = new Member(names.get(member), in.choice("a heap's level", LEVELS), in.bool(), nowNs);
+        Member reported =
+                new Member(names.get(member), in.choice("a heap's level", LEVELS), in.varint(), in.bool(), nowNs);
         in.expectEnd();
         members[member] = reported;
         decide(nowNs);
@@ -180,6 +185,10 @@ public final class ShardRoom {
         boolean hadRoom = refusal == null;
         takesSplits = live.stream().noneMatch(member -> member.heap == HeapRoom.Level.SPENT);
         twoHaveRoom = live.stream().filter(Member::hasRoom).count() >= MAJORITY;
+        // What a peer holds in a heap that is no larger fits here too: this member was only the first to fill.
+        wasLeftBehind &= live.stream()
+                .noneMatch(peer ->
+                        !peer.equals(members[self]) && peer.hasFullHeap() && peer.heapBytes <= heap.sizeBytes());
         Failure shortage = twoHaveRoom ? null : shortageAmong(live);
         refusal = shortage != null ? shortage : doubtAmong(live);
         if (hadRoom && refusal != null) {

@@ -64,6 +64,7 @@ class ShardRoomTest {
     private static final class Member implements Heap {
         final ShardRoom room;
         final List<Long> historyDropped = new ArrayList<>();
+        long sizeBytes = 4096 * MIB;
         long liveBytes = 100 * MIB;
         long garbageBytes;
         int shortages;
@@ -83,7 +84,7 @@ class ShardRoomTest {
 
         @Override
         public long sizeBytes() {
-            return 4096 * MIB;
+            return sizeBytes;
         }
 
         @Override
@@ -128,6 +129,35 @@ class ShardRoomTest {
         assertThat(full.room.mustPause(false)).as("with inputs left to apply").isTrue();
         assertThat(full.room.mustPause(true)).isTrue();
         assertThat(full.room.mustPause(true)).as("in a shard that is full").isFalse();
+    }
+
+    @Test
+    void theFirstToReplayAFullShardComesBackOnceAPeerOfItsSizeIsFull() {
+        Member first = members.get(2);
+        first.liveBytes = 3400 * MIB;
+        review(members);
+        assertThat(first.room.mustPause(false)).isTrue();
+
+        members.get(1).liveBytes = 3400 * MIB;
+        review(members);
+        assertThat(first.room.mustPause(false)).isFalse();
+
+        nowNs += 3_000_000_000L;
+        review(List.of(members.getFirst(), first));
+        assertThat(first.room.mustPause(false)).as("after that peer has gone").isFalse();
+    }
+
+    @Test
+    void butASmallerHeapStaysAsideWhenItsPeersAreFull() {
+        Member small = members.get(2);
+        small.sizeBytes = 2048 * MIB;
+        small.liveBytes = 1700 * MIB;
+        review(members);
+        assertThat(small.room.mustPause(false)).isTrue();
+
+        members.subList(0, 2).forEach(member -> member.liveBytes = 3400 * MIB);
+        review(members);
+        assertThat(small.room.mustPause(false)).isTrue();
     }
 
     @Test
