@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.harness.workload.WorkloadInstruments.Range;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.SettlementTime;
 
 /**
  * How the untidy book's instruments belong together. Options come in {@link ChainSeries chains} on stocks, indexes and
@@ -102,7 +103,9 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, D
             String group = "GROUP" + (instrument - indexes.first()) / INDEXES_PER_GROUP;
             return new RiskTerms(null, group, GROUP_OFFSET, null, null, null, null);
         }
-        return isBroad(instrument) ? RiskTerms.ofClass(leaderName) : RiskTerms.NONE;
+        RiskTerms risk = isBroad(instrument) ? RiskTerms.ofClass(leaderName) : RiskTerms.NONE;
+        boolean isIndexOption = options.holds(instrument) && indexes.holds(underlyingOf(instrument));
+        return isIndexOption ? risk.then(RiskTerms.ofSettlement(SettlementTime.PM)) : risk;
     }
 
     private int chainOf(int option) {

@@ -11,8 +11,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Method;
+import org.shortfall.model.SettlementTime;
 
 class BookTest {
+    /** A shard refuses some that don't, but only in a month in which they fall on a third Friday. */
+    @Test
+    void indexOptionsStateWhenTheySettle() {
+        WorkloadInstruments instruments = new Workload(new BookShape(0.05, 1, false, true)).instruments();
+
+        assertThat(IntStream.range(instruments.options.first(), instruments.options.end())
+                        .filter(option -> instruments.indexes.holds(instruments.underlying(option)))
+                        .mapToObj(
+                                option -> instruments.definition(option).risk().settles()))
+                .isNotEmpty()
+                .containsOnly(SettlementTime.PM);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "0.001,false,false",
