@@ -22,6 +22,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.StatedTerms;
+import org.shortfall.protocol.Records;
 
 class DropCopyInputsTest {
     private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"), account("C"));
@@ -98,6 +99,24 @@ class DropCopyInputsTest {
         assertThat(flagged()).containsExactly("B");
         desk.send(Instrument.stock("NEW", 10 * ONE));
         assertThat(flagged()).containsExactly("B");
+    }
+
+    @Test
+    void andALateCopyOfItsBatchDoesNotRaiseItAgain() {
+        StatedTerms claim = new StatedTerms(id("drop", "1", "A"), "NEW", "in JPY");
+        Records batch = new Records(7, List.of(claim));
+        desk.rig.apply(batch);
+        buy(claim.id(), "NEW");
+        desk.send(new ExecutionBust(id("drop", "9", "A"), "1"));
+        desk.restart();
+        assertThat(desk.rig.apply(batch).outcomes()).containsExactly(Outcome.DUPLICATE);
+        assertThat(flagged()).isEmpty();
+
+        // A file that has grown makes the same claim for its new rows.
+        desk.send(claim);
+        buy(id("drop", "2", "A"), "NEW");
+        desk.send(Instrument.stock("NEW", 10 * ONE));
+        assertThat(flagged()).containsExactly("A");
     }
 
     @Test

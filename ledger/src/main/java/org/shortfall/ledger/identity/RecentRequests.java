@@ -17,7 +17,7 @@ import org.shortfall.protocol.ByteReader;
 public final class RecentRequests implements Section {
     public static final int REMEMBERED = 65_536;
 
-    /** Which of a request's inputs have set their terms, and which were refused. Nobody changes the sets. */
+    /** Which of a request's inputs have set or claimed terms, and which were refused. Nobody changes the sets. */
     public record Request(long id, BitSet done, BitSet refused) {}
 
     private final Map<Long, Request> byId = new HashMap<>();

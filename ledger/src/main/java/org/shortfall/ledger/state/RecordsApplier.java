@@ -138,10 +138,13 @@ public final class RecordsApplier {
                 reach(state.calendar.bodyNs());
             }
             Subject subject = Subject.of(input);
+            // An input that sets a value has no identity of its own, and a claim leaves none once it has ended. So
+            // their
+            // repeats are recognised by the request id.
+            boolean isKnownByRequest = subject != null
+                    || (input instanceof StatedTerms && state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS));
             Verdict verdict;
-            if (subject != null && doneBefore.get(i)) {
-                // An input that sets a value has no identity of its own, so a repeat is recognised by its request id.
-                // Every other input has its own.
+            if (isKnownByRequest && doneBefore.get(i)) {
                 verdict = Verdict.DUPLICATE;
                 acceptance.addCopy(input);
             } else if (refused.get(i)) {
@@ -150,7 +153,7 @@ public final class RecordsApplier {
                 verdict = acceptance.hasRoomFor(input) ? apply(input, subject, records.stamp()) : Propagation.FULL;
                 acceptance.add(input, verdict);
             }
-            done.set(i, subject != null && verdict.outcome() != Outcome.REFUSED);
+            done.set(i, isKnownByRequest && verdict.outcome() != Outcome.REFUSED);
             refused.set(i, isRefusedForGood(input, verdict));
             conclude(i, input, verdict, verdicts);
         }
