@@ -229,8 +229,8 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
-    public void unmentioned(BitSet instruments, BitSet settled) {
-        listener.unmentioned(instruments, settled);
+    public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
+        listener.unmentioned(instruments, dropped, settled);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.shortfall.ledger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -26,6 +27,7 @@ public final class Rig implements LedgerListener {
     public final Ledger ledger;
     final List<Crossings> swept = new ArrayList<>();
     final List<ListedInstrument> listed = new ArrayList<>();
+    BitSet dropped = new BitSet();
     int breaks;
     long epochNeededAtNs;
     private final List<Queue<Runnable>> queues = new ArrayList<>();
@@ -216,6 +218,11 @@ public final class Rig implements LedgerListener {
     @Override
     public void swept(Crossings crossings) {
         swept.add(crossings);
+    }
+
+    @Override
+    public void unmentioned(BitSet instruments, BitSet nowDropped, BitSet settled) {
+        dropped = nowDropped;
     }
 
     @Override

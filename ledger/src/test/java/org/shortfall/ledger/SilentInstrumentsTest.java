@@ -47,6 +47,19 @@ class SilentInstrumentsTest {
     }
 
     @Test
+    void thePriceDeskIsToldWhichWereDroppedAlsoAfterARestore() {
+        desk.restart();
+        assertThat(desk.rig.dropped.stream()).isEmpty();
+        mention("main");
+        drop("main");
+        assertThat(desk.rig.dropped.stream()).containsExactly(0);
+        desk.restart();
+        assertThat(desk.rig.dropped.stream()).containsExactly(0);
+        mention("main");
+        assertThat(desk.rig.dropped.stream()).isEmpty();
+    }
+
+    @Test
     void anInstrumentThatItsFeedsImageDropsIsUnpricedUntilItIsNamed() {
         mention("main");
         drop("opra");

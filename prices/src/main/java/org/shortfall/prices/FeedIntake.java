@@ -185,7 +185,7 @@ final class FeedIntake {
                 latest.follow(id, sourceNs, table);
             }
             timesNs[row] = latest.date(id, price, sourceNs, isLatest);
-            if (isFirstWord && price == table.journaledPrice(id) && isUnproven(sourceNs, table.journaledTimeNs(id))) {
+            if (isFirstWord && price == table.journaledPrice(id) && isUnproven(id, sourceNs)) {
                 unproven.set(id);
             }
             if (meetsTheJournal
@@ -213,8 +213,11 @@ final class FeedIntake {
         return ticks.withTimes(timesNs);
     }
 
-    private static boolean isUnproven(long sourceNs, long journaledNs) {
-        return journaledNs >= sourceNs + UNPROVEN_NS && journaledNs <= sourceNs + LATEST_UNPROVEN_NS;
+    /** A doubt soon has its instrument dropped, and the journal keeps that. Until then only the narrow range tells of it. */
+    private boolean isUnproven(int id, long sourceNs) {
+        long journaledNs = table.journaledTimeNs(id);
+        return Corrections.mayDate(sourceNs + UNPROVEN_NS, journaledNs)
+                && (journaledNs <= sourceNs + LATEST_UNPROVEN_NS || mentions.isDropped(id));
     }
 
     /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */

@@ -35,6 +35,7 @@ final class MentionTracker {
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
     private BitSet awaited = new BitSet();
+    private BitSet dropped = new BitSet();
     private BitSet settled = new BitSet();
     private long mutedFeeds;
     private boolean changed;
@@ -45,8 +46,9 @@ final class MentionTracker {
     }
 
     /** Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that need no price. */
-    void await(BitSet unmentioned, BitSet nowSettled) {
+    void await(BitSet unmentioned, BitSet nowDropped, BitSet nowSettled) {
         awaited = unmentioned;
+        dropped = nowDropped;
         settled = nowSettled;
         byPeers.values().forEach(named -> named.and(awaited));
         reported.and(awaited);
@@ -55,6 +57,11 @@ final class MentionTracker {
 
     boolean isAwaited(int id) {
         return awaited.get(id);
+    }
+
+    /** Whether the journal says that no copy of the instrument's feed vouches for it any more. */
+    boolean isDropped(int id) {
+        return dropped.get(id);
     }
 
     /** Whether the feed has named each of these before, and each is its own. That is nearly every message. */

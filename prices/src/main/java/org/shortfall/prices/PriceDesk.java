@@ -187,9 +187,11 @@ public final class PriceDesk {
     /**
      * Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that are settled. Call
      * this whenever either changes, in journal order, and before {@link #committed} for the epoch that changed it.
+     *
+     * @param dropped those of the first that an epoch has dropped
      */
-    public void unmentioned(BitSet instruments, BitSet settled) {
-        executor.execute(() -> state.mentions.await(instruments, settled));
+    public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
+        executor.execute(() -> state.mentions.await(instruments, dropped, settled));
     }
 
     /** Calls back once the journal has the late ticks noticed by this monotonic time, or after a commit or so without. */

@@ -164,7 +164,7 @@ class CorrectionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 8})
+    @ValueSource(longs = {1, 8, 9, 40, 500})
     void soItDoesIfThePublisherHadDatedThePriceAndRestartsToo(long datedLaterNs) {
         live.clear(A);
         publish(C, false, tick(100, datedLaterNs));
@@ -172,6 +172,46 @@ class CorrectionsTest {
         restart(C, tick(90, 0));
 
         assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"620, 90", "620, 110", "998, 90", "999, 110"})
+    void orIfAFinerClockHadDatedIt(long remainderNs, long corrected) {
+        live.clear(A);
+        publish(C, false, tick(100, remainderNs));
+        for (int restarts = 0; restarts < 3; restarts++) {
+            restart(C, tick(corrected, 0));
+            assertThat(mark()).isEqualTo(corrected);
+            assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+        }
+
+        send(C, false, false, tick(95, MS));
+        shard.time.runMs(400);
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 610})
+    void aSymbolThatAnImageLeftOutIsFreshOnceTheNextHasIt(long datedLaterNs) {
+        live.clear(A);
+        publish(C, false, tick(100, datedLaterNs));
+        restart(C, Ticks.NONE);
+        assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+        restart(C, tick(100, 0));
+
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
+    }
+
+    @Test
+    void soIsOneThatAFinerFeedPricedBeforeItsOwnFirstNamedIt() {
+        shard.define(1, FakeFeed.stock("OAK", "backup"), 1);
+        shard.time.runMs(100);
+        shard.site(C).publish(FeedMessage.whole("backup", 1, true, shard.time.nowNs, tick(100, 700)));
+        shard.time.runMs(400);
+        live.clear(A);
+        restart(C, tick(100, 0));
+
+        assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
     }
 
     @ParameterizedTest

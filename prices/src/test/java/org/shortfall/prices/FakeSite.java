@@ -31,6 +31,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     final Map<Integer, Mark> marks = new HashMap<>();
     final Map<Integer, Integer> feedOf = new HashMap<>();
     final BitSet unmentioned = new BitSet();
+    private final BitSet dropped = new BitSet();
     final Set<Integer> late = new HashSet<>();
     long flagsRaised;
     long clockReads;
@@ -58,6 +59,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
         marks.clear();
         feedOf.clear();
         unmentioned.clear();
+        dropped.clear();
         late.clear();
         applied = 0;
         epoch = 0;
@@ -143,14 +145,20 @@ final class FakeSite implements Clock, PriceDesk.Output {
                     marks.put(id, mark);
                     if (!Objects.equals(feedOf.put(id, feed), feed)) {
                         unmentioned.set(id, !terms.feed().equals(Instrument.MANUAL_FEED));
+                        dropped.clear(id);
                     }
                     desk.listed(id, terms, feed, mark.price, mark.timeNs);
-                    desk.unmentioned((BitSet) unmentioned.clone(), new BitSet());
+                    tellUnmentioned();
                     desk.inputsJournaled();
                 }
                 default -> desk.inputsJournaled();
             }
         }
+    }
+
+    private void tellUnmentioned() {
+        dropped.and(unmentioned);
+        desk.unmentioned((BitSet) unmentioned.clone(), (BitSet) dropped.clone(), new BitSet());
     }
 
     private void apply(Epoch next) {
@@ -165,9 +173,13 @@ final class FakeSite implements Clock, PriceDesk.Output {
             }
         }
         if (!next.mentions().isEmpty() || !next.drops().isEmpty()) {
-            next.drops().forEach(each -> each.instruments().forEach(unmentioned::set));
+            next.drops().stream()
+                    .flatMap(each -> each.instruments().stream())
+                    .filter(id -> !unmentioned.get(id))
+                    .forEach(dropped::set);
+            unmentioned.or(dropped);
             next.mentions().forEach(each -> each.instruments().forEach(unmentioned::clear));
-            desk.unmentioned((BitSet) unmentioned.clone(), new BitSet());
+            tellUnmentioned();
         }
         desk.committed(++epoch, next);
         desk.epochTook(epochWorkNs);

@@ -106,7 +106,8 @@ class OmissionsTest {
 
     @Test
     void aSettledInstrumentIsNotMissed() {
-        shard.sites.forEach(site -> site.desk.unmentioned(new BitSet(), BitSet.valueOf(new long[] {1L << OLD})));
+        shard.sites.forEach(
+                site -> site.desk.unmentioned(new BitSet(), new BitSet(), BitSet.valueOf(new long[] {1L << OLD})));
         imageEverywhere("OTHER");
         shard.time.runMs(300);
         assertNothingWasDropped();

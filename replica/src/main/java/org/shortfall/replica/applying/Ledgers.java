@@ -128,9 +128,9 @@ public final class Ledgers {
         }
 
         @Override
-        public void unmentioned(BitSet instruments, BitSet settled) {
+        public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
             if (equals(newest)) {
-                desk.unmentioned(instruments, settled);
+                desk.unmentioned(instruments, dropped, settled);
             }
         }
 

@@ -23,6 +23,9 @@ public final class Unmentioned {
     /** The same as the doubts, in the form that the price desk needs. */
     private final BitSet ids = new BitSet();
 
+    /** Those of them that an epoch has dropped. The desk may have done that for a price that it doubts. */
+    private final BitSet dropped = new BitSet();
+
     /** The desk does not miss these in an image. */
     private final BitSet settled = new BitSet();
 
@@ -73,6 +76,11 @@ public final class Unmentioned {
                         .withInstrument(state.names.instruments().name(id))
                         .withFeed(state.feeds.name(feedOf(id)))
                         .withDetail(detail));
+        noteIfDropped(id);
+    }
+
+    private void noteIfDropped(int id) {
+        dropped.set(id, state.doubts.onInstruments.has(id, Reason.Cause.NEVER_PRICED, Wording.NOT_IN_IMAGE));
     }
 
     /** An instrument may have changed its feed while the epoch was on its way. */
@@ -108,6 +116,7 @@ public final class Unmentioned {
     private void end(int id) {
         if (ids.get(id)) {
             ids.clear(id);
+            dropped.clear(id);
             untold = true;
             state.doubts.endOnInstrument(id, Reason.Cause.NEVER_PRICED);
         }
@@ -117,6 +126,7 @@ public final class Unmentioned {
         state.doubts.onInstruments.all().stream()
                 .filter(doubt -> doubt.reason().cause() == Reason.Cause.NEVER_PRICED)
                 .forEach(doubt -> ids.set(doubt.instrument()));
+        ids.stream().forEach(this::noteIfDropped);
         state.adjustments.all().keySet().forEach(id -> settled.set(id, state.adjustments.isSettled(id)));
         untold = true;
         tellDesk();
@@ -133,7 +143,7 @@ public final class Unmentioned {
     public void tellDesk() {
         if (untold) {
             untold = false;
-            effects.unmentioned((BitSet) ids.clone(), (BitSet) settled.clone());
+            effects.unmentioned((BitSet) ids.clone(), (BitSet) dropped.clone(), (BitSet) settled.clone());
         }
     }
 
