@@ -12,4 +12,14 @@
   The account's history now keeps that cut-off, and a dividend from before it is flagged `dividend_twice`, whatever its size: also if the dismissed cash was only a second copy. `soMayMoneyThatWasDismissedBeforeTheDividendCame` tests it.
 - **Weighed:** Flagging every unpaid dividend at each such dismissal would flag most accounts whose second copy of a trade is dismissed. The break keeps its currency, as the copy of a book that `why` uses has no terms to look it up in.
 - **Cost:** A false `dividend_in_break` if a second copy of a trade is dismissed under a statement that paid a dividend, or a future that was traded at just the statement's price while one is unpaid. An account's stored form has a new flag, which only version 5 sets.
-- **Left:** Dismissed trades that leave the holding as it was and lose just a dividend that has been paid. It passes for unpaid, as it does if [they never come](no-sign-in-the-back-office.md). No wide week has shown that.
+
+## Trades that left the holding as it was
+
+- **Found by:** the developer of that fix (a model), by reading.
+- **How it showed:** A purchase and a sale lost 100, and a dividend of 100 was paid. Their statement had no break, so the dividend seemed unpaid. Both trades came late and were dismissed, and nothing was flagged.
+- **Cause:** A dismissed trade whose holding had no break was taken for a second copy.
+- **Fix:** The account's history keeps the latest such trade of each instrument and direction. One that meets its opposite is treated as if the holding had moved. So is one whose instrument has expired or been settled.
+- **Tests:** In `MayBeStatedTest`: `soMayDismissedTradesThatLeftTheHoldingAsItWas`, `soMayAnOptionThatWasBoughtAndLapsed` and `secondCopiesThatCouldNotUndoEachOtherFlagNothing`.
+- **Weighed:** Adding up the trades' money. Charges, futures' gains and splits would each have to be right for the sum to be.
+- **Cost:** Second copies of both a purchase and a sale of one instrument, or of a trade in one that has ended, flag the unpaid dividends when they are dismissed. The history's stored form has a new list in version 5.
+- **Left:** If the trades, or those of one direction, [never come](no-sign-in-the-back-office.md), there is no sign.

@@ -304,6 +304,44 @@ class MayBeStatedTest {
         assertThat(desk.cash("A")).isEqualByComparingTo("1100");
     }
 
+    /** The statement had the dividend of 100 and their loss of 100, so the dividend seemed unpaid. */
+    @ParameterizedTest
+    @CsvSource({"10, true", "10, false", "-10, true", "-10, false"})
+    void soMayDismissedTradesThatLeftTheHoldingAsItWas(long first, boolean isDividendFirst) {
+        if (isDividendFirst) {
+            desk.send(DIVIDEND);
+        }
+        reconcile(30 * HOUR, 0);
+        dismiss(new Fill("s", 1, "A", "", "Y", first, (60 + first / 2) * ONE, 25 * HOUR));
+        desk.restart();
+        reconcile(60 * HOUR, 0);
+        dismiss(new Fill("s", 2, "A", "", "Y", -first, (60 - first / 2) * ONE, 26 * HOUR));
+        desk.send(DIVIDEND);
+
+        assertThat(causes("A")).containsExactly(isDividendFirst ? Reason.Cause.DIVIDEND_IN_BREAK : DIVIDEND_TWICE);
+    }
+
+    @Test
+    void soMayAnOptionThatWasBoughtAndLapsed() {
+        desk.rig.apply(DIVIDEND, Instrument.option("C", Kind.CALL, ONE, "Y", 70 * ONE), new Expiry("C", 0));
+        reconcile(30 * HOUR, 0);
+        dismiss(new Fill("s", 1, "A", "", "C", 1, ONE, 25 * HOUR));
+
+        assertThat(causes("A")).containsExactly(Reason.Cause.DIVIDEND_IN_BREAK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Y, 10, 26", "X, -10, 26", "Y, -10, 45"})
+    void secondCopiesThatCouldNotUndoEachOtherFlagNothing(String instrument, long quantity, long hour) {
+        desk.send(DIVIDEND);
+        reconcile(30 * HOUR, 0);
+        reconcile(60 * HOUR, 0);
+        dismiss(FILL);
+        dismiss(new Fill("s", 2, "A", "", instrument, quantity, 60 * ONE, hour * HOUR));
+
+        assertThat(causes("A")).isEmpty();
+    }
+
     @Test
     void sharesThatTheStatementBeforeLackedAreOwedNoEarlierDividend() {
         desk.send(new Dividend("d", 1, "Y", ONE, 20 * HOUR));

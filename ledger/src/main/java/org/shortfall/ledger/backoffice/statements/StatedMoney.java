@@ -2,8 +2,10 @@ package org.shortfall.ledger.backoffice.statements;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Dismissed;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Included;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -11,6 +13,7 @@ import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Times;
 
 /**
  * Money that a statement proves to have had, though the shard lacked it then. If it was in a break, that break is no late dividend.
@@ -24,17 +27,39 @@ record StatedMoney(Sections state) {
         }
     }
 
-    /** Follows the dismissal of a trade or a delivery. What a future gained up to a statement is not kept, so no amount is known. */
-    void dismissed(int account, int instrument, long timeNs) {
+    /**
+     * Follows the dismissal of a trade or a delivery. What a future gained up to a statement is not kept, so no amount is known.
+     *
+     * @param sign that of its change to the holding, or zero if that is not known
+     */
+    void dismissed(int account, int instrument, int sign, long timeNs) {
         if (!state.instruments.isListed(instrument) || !state.cutOffs.coversCash(account, timeNs)) {
             return;
         }
         int currency = state.instruments.get(instrument).terms().currency();
-        // With no break of any kind it is a second copy of a trade, and most accounts have some unpaid dividend.
-        if (dismissedWithNoBreak(account, currency, null, timeNs)
-                && state.bookedBreaks.moved(account, instrument, timeNs)) {
+        if (!dismissedWithNoBreak(account, currency, null, timeNs)) {
+            return;
+        }
+        Dismissed change = new Dismissed(instrument, sign, timeNs);
+        // Any other with no break is a second copy of a trade, and most accounts have some unpaid dividend.
+        if (state.bookedBreaks.moved(account, instrument, timeNs) || mayBeUndone(account, change)) {
             doubtUnpaid(account, currency, BigDecimal.ZERO, true);
         }
+        state.history.hadDismissed(account, change);
+    }
+
+    /** Whether the holding may have been as before by the statement: the instrument has ended, or a dismissed trade went the other way. */
+    private boolean mayBeUndone(int account, Dismissed change) {
+        Shown shown = state.history.of(account);
+        long sinceNs = change.timeNs() > shown.checkedNs() ? shown.checkedNs() : 0;
+        IntUnaryOperator survivor = state.names.instruments()::survivor;
+        return state.adjustments.isSettled(change.instrument())
+                || state.unadjusted.expiredBefore(
+                        change.instrument(), state.cutOffs.of(account).cashNs() + Times.NS_PER_DAY)
+                || shown.dismissed().stream()
+                        .anyMatch(other -> other.timeNs() > sinceNs
+                                && other.sign() * change.sign() <= 0
+                                && survivor.applyAsInt(other.instrument()) == survivor.applyAsInt(change.instrument()));
     }
 
     /** The break can't stand for a late dividend too, whether that has come already or is still to come. */

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.Closed;
@@ -54,6 +55,9 @@ public final class StatementHistory {
     /** The latest statement that was taken to include dividends, and the first of those. */
     public record Included(long cutOffNs, Accrual first) {}
 
+    /** The latest dismissed change to a holding that left no break. Its sign is zero if that is not known. */
+    public record Dismissed(int instrument, int sign, long timeNs) {}
+
     /**
      * One account's. Each time is zero if there is none.
      *
@@ -74,11 +78,13 @@ public final class StatementHistory {
             long foreignNs,
             long checkedNs,
             @Nullable Included included,
-            long offsetNs) {
+            long offsetNs,
+            List<Dismissed> dismissed) {
         private static final int INCLUDED = 1;
         private static final int OFFSET = 2;
+        private static final int DISMISSED = 4;
 
-        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null, 0);
+        public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null, 0, List.of());
 
         /** Those that may include cash of this time and currency. */
         List<CashBreak> cashBreaksSince(long timeNs, int currency) {
@@ -96,12 +102,19 @@ public final class StatementHistory {
             out.varint(amendedNs)
                     .varint(foreignNs)
                     .varint(checkedNs)
-                    .u8((included == null ? 0 : INCLUDED) | (offsetNs == 0 ? 0 : OFFSET));
+                    .u8((included == null ? 0 : INCLUDED)
+                            | (offsetNs == 0 ? 0 : OFFSET)
+                            | (dismissed.isEmpty() ? 0 : DISMISSED));
             if (included != null) {
                 out.varint(included.cutOffNs).varint(included.first.exTimeNs()).varint(included.first.instrument());
             }
             if (offsetNs != 0) {
                 out.varint(offsetNs);
+            }
+            if (!dismissed.isEmpty()) {
+                out.varint(dismissed.size());
+                dismissed.forEach(
+                        each -> out.varint(each.instrument).signed(each.sign).i64(each.timeNs));
             }
         }
 
@@ -124,8 +137,21 @@ public final class StatementHistory {
                     ? null
                     : new Included(in.varint(), new Accrual(in.varint(), (int) in.varint()));
             long offsetNs = (present & OFFSET) == 0 ? 0 : in.varint();
+            List<Dismissed> dismissed = Stream.generate(
+                            () -> new Dismissed((int) in.varint(), (int) in.signed(), in.i64()))
+                    .limit((present & DISMISSED) == 0 ? 0 : in.varint())
+                    .toList();
             return new Shown(
-                    openedNs, isReconciled, brokenNs, cashBreaks, amendedNs, foreignNs, checkedNs, included, offsetNs);
+                    openedNs,
+                    isReconciled,
+                    brokenNs,
+                    cashBreaks,
+                    amendedNs,
+                    foreignNs,
+                    checkedNs,
+                    included,
+                    offsetNs,
+                    dismissed);
         }
     }
 
@@ -144,9 +170,11 @@ public final class StatementHistory {
             Closed closed = state.cutOffs.of(account);
             if (state.bookedBreaks.lines.get(account) != null) {
                 List<CashBreak> unknown = List.of(CashBreak.unknown(closed.cashNs()));
-                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0, null, 0));
+                accounts.put(account, new Shown(0, true, closed.tradesNs(), unknown, 0, 0, 0, null, 0, List.of()));
             } else if (closed.tradesNs() != 0) {
-                accounts.put(account, new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null, 0));
+                accounts.put(
+                        account,
+                        new Shown(closed.cashNs(), closed.parts() > 0, 0, List.of(), 0, 0, 0, null, 0, List.of()));
             }
             noteAmendmentsAfter(account, closed.tradesNs());
         }
@@ -193,7 +221,8 @@ public final class StatementHistory {
                         old.foreignNs,
                         checkedNs,
                         old.included,
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
         noteAmendmentsAfter(account, cutOff.timeNs());
     }
 
@@ -234,7 +263,8 @@ public final class StatementHistory {
                         old.foreignNs,
                         old.checkedNs,
                         paid == null ? old.included : new Included(cutOffNs, paid.getFirst()),
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
     }
 
     /** The latest statement had a trade that was never booked. If it agreed all the same, something else made up for that. */
@@ -252,7 +282,8 @@ public final class StatementHistory {
                         old.foreignNs,
                         old.checkedNs,
                         old.included,
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
     }
 
     void hadOffsetMoney(int account) {
@@ -268,7 +299,35 @@ public final class StatementHistory {
                         old.foreignNs,
                         old.checkedNs,
                         old.included,
-                        state.cutOffs.of(account).cashNs()));
+                        state.cutOffs.of(account).cashNs(),
+                        old.dismissed));
+    }
+
+    /** Keeps the latest of each instrument and sign, for as long as a dividend of that time can be unpaid. */
+    void hadDismissed(int account, Dismissed change) {
+        Shown old = of(account);
+        long cutOffNs = state.cutOffs.of(account).cashNs();
+        Predicate<Dismissed> isAlike = each -> each.instrument == change.instrument && each.sign == change.sign;
+        Dismissed latest = old.dismissed.stream()
+                .filter(isAlike.and(each -> each.timeNs > change.timeNs))
+                .findFirst()
+                .orElse(change);
+        List<Dismissed> dismissed = Stream.concat(old.dismissed.stream().filter(isAlike.negate()), Stream.of(latest))
+                .filter(each -> new Accrual(each.timeNs, each.instrument).mayBeUnpaidAt(cutOffNs))
+                .toList();
+        put(
+                account,
+                new Shown(
+                        old.openedNs,
+                        old.isReconciled,
+                        old.brokenNs,
+                        old.cashBreaks,
+                        old.amendedNs,
+                        old.foreignNs,
+                        old.checkedNs,
+                        old.included,
+                        old.offsetNs,
+                        dismissed));
     }
 
     void forgetAmount(int account, CashBreak found) {
@@ -289,7 +348,8 @@ public final class StatementHistory {
                         old.foreignNs,
                         old.checkedNs,
                         old.included,
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
     }
 
     void setAmended(int account, long timeNs) {
@@ -305,7 +365,8 @@ public final class StatementHistory {
                         old.foreignNs,
                         old.checkedNs,
                         old.included,
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
     }
 
     public void openedForeignBalance(int account, long timeNs) {
@@ -321,6 +382,7 @@ public final class StatementHistory {
                         timeNs,
                         old.checkedNs,
                         old.included,
-                        old.offsetNs));
+                        old.offsetNs,
+                        old.dismissed));
     }
 }

@@ -126,7 +126,7 @@ public final class Statements {
             if (state.instruments.isListed(option) && state.instruments.isOption(option)) {
                 new StatedTrades(state)
                         .dismissing(
-                                account, state.instruments.get(option).terms().underlying(), delivery.timeNs());
+                                account, state.instruments.get(option).terms().underlying(), 0, delivery.timeNs());
             }
         }
         Verdict verdict = others.apply(dismissal);
