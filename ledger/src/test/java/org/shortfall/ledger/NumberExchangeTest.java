@@ -125,6 +125,35 @@ class NumberExchangeTest {
         assertThat(save(2, 6, "B")).isEqualTo(CONFLICT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItIsThoughALostRecoverysClockWasFast(boolean isBackupOfThatRecovery) {
+        exchangeAll();
+        Rig backup = Rig.restored(1, rigs[1].snapshot().chunks, 1, 1);
+        rigs[1].ledger.apply(Rig.bytes(new EntryTime(3_601_000_000_000L)));
+        rigs[1].apply(new Restoration(3_601));
+        if (isBackupOfThatRecovery) {
+            backup = Rig.restored(1, rigs[1].snapshot().chunks, 1, 1);
+        }
+        save(1, 5, "A");
+        SharedNumbers late = message(1, 2, 0);
+        exchangeAll();
+        recover(1, backup);
+
+        for (long number = 6; number < 9; number++) {
+            save(1, number, "A");
+            carry(2, 1);
+            exchangeAll();
+            assertThat(save(2, number, "B")).isEqualTo(CONFLICT);
+            assertThat(message(1, 2, 0).numbers()).isEmpty();
+            rigs[2].apply(late);
+            restart(1);
+            restart(2);
+        }
+        assertThat(causes(1, "A")).doesNotContain(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(2, "A")).isEmpty();
+    }
+
     @Test
     void aRecoveredShardGetsBackWhatItHadHeardOnceItsOwnLostFillsAreSaved() {
         exchangeAll();

@@ -69,6 +69,11 @@ final class NumberCourier implements AutoCloseable {
 
         private long told;
 
+        /** The recoveries that those are counts of: this shard's, and that one's. */
+        private long recovery;
+
+        private long toldOf;
+
         /** How far that shard has answered about these numbers, so that a message which is sent again flags nobody anew. */
         private long checked;
 
@@ -115,6 +120,15 @@ final class NumberCourier implements AutoCloseable {
                 return false;
             }
             SharedNumbers message = read(ledger, exchange -> exchange.messageFor(to, shardCount, taken));
+            if (message.recovery() != recovery) {
+                recovery = message.recovery();
+                taken = 0;
+                checked = 0;
+                return true;
+            } else if (message.heardOf() != toldOf) {
+                toldOf = message.heardOf();
+                told = 0;
+            }
             if (message.numbers().length == 0 && message.heard() <= told) {
                 return false;
             }

@@ -11,13 +11,23 @@ import org.shortfall.model.Slots;
  * the sender's. A shard's own, with none, only tells it how many shards there are.
  *
  * @param shard the sender
+ * @param recovery the id of the sender's latest recovery, or zero. Counts of different recoveries can't be compared
+ * @param heardOf the receiver's recovery that {@code heard} is a count of
  * @param heard how far the sender had heard the receiver's numbers when it had saved no more than these, or zero
  * @param from the count of the first
  * @param rowSources places in {@code sources}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record SharedNumbers(
-        int shard, int shardCount, long heard, long from, List<String> sources, long[] rowSources, long[] numbers)
+        int shard,
+        int shardCount,
+        long recovery,
+        long heardOf,
+        long heard,
+        long from,
+        List<String> sources,
+        long[] rowSources,
+        long[] numbers)
         implements Body {
     public static final int MOST_ROWS = 1 << 16;
     public static final int MOST_SOURCES = 1024;
@@ -25,6 +35,12 @@ public record SharedNumbers(
     public SharedNumbers {
         Limits.whole("the shard", shard, 1, shardCount);
         sources = List.copyOf(sources);
+    }
+
+    /** Between shards that have had no recovery. */
+    public SharedNumbers(
+            int shard, int shardCount, long heard, long from, List<String> sources, long[] rowSources, long[] numbers) {
+        this(shard, shardCount, 0, 0, heard, from, sources, rowSources, numbers);
     }
 
     public static SharedNumbers none(int shard, int shardCount) {
@@ -50,6 +66,8 @@ public record SharedNumbers(
         out.u8(SHARED_NUMBERS)
                 .varint(shard)
                 .varint(shardCount)
+                .signed(recovery)
+                .signed(heardOf)
                 .varint(heard)
                 .varint(from)
                 .varint(sources.size());
@@ -69,6 +87,8 @@ public record SharedNumbers(
     static SharedNumbers read(ByteReader in) {
         int shard = in.count("the shard", Slots.COUNT);
         int shardCount = in.count("the number of shards", Slots.COUNT);
+        long recovery = in.signed();
+        long heardOf = in.signed();
         long heard = in.varint();
         long from = in.varint();
         List<String> sources = Stream.generate(() -> Limits.name("source", in.string()))
@@ -83,6 +103,6 @@ public record SharedNumbers(
             rowSources[row] = source;
             numbers[row] = Limits.whole("a number", last[source], 0, Long.MAX_VALUE - 1);
         }
-        return new SharedNumbers(shard, shardCount, heard, from, sources, rowSources, numbers);
+        return new SharedNumbers(shard, shardCount, recovery, heardOf, heard, from, sources, rowSources, numbers);
     }
 }

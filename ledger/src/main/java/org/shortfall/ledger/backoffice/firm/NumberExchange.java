@@ -49,6 +49,9 @@ public final class NumberExchange implements Section {
         /** How far this shard has heard the other's numbers. */
         long taken;
 
+        /** The other's recovery that this is a count of, or zero. */
+        long recovery;
+
         /** How far the other has heard this shard's. */
         volatile long heard;
 
@@ -97,6 +100,11 @@ public final class NumberExchange implements Section {
             return 0;
         }
         Peer sender = peers.get(message.shard() - 1);
+        if (sender.recovery != message.recovery()) {
+            // A history that was lost may have counted further, if its clock was fast.
+            sender.recovery = message.recovery();
+            sender.taken = 0;
+        }
         int[] sources = message.sources().stream()
                 .mapToInt(state.names.sources()::intern)
                 .toArray();
@@ -113,9 +121,17 @@ public final class NumberExchange implements Section {
             flagOwn(takenBefore, sender.heard);
         }
         // After a recovery the other may have heard more than this shard still has.
-        sender.heard = message.heard() <= log.end() ? Math.max(sender.heard, message.heard()) : sender.heard;
+        if (message.heardOf() == recovery() && message.heard() <= log.end()) {
+            sender.heard = Math.max(sender.heard, message.heard());
+        }
         dropWhatAllHaveHeard();
         return sender.taken;
+    }
+
+    /** The id of this shard's latest recovery, or zero. */
+    private long recovery() {
+        List<Long> ids = state.recoveries.ids();
+        return ids.isEmpty() ? 0 : ids.getLast();
     }
 
     /** What to ask that shard for its first page with, or nothing if this one should not copy its set now. */
@@ -225,6 +241,8 @@ public final class NumberExchange implements Section {
         return new SharedNumbers(
                 shard,
                 shardCount,
+                recovery(),
+                peer.recovery,
                 isAll ? peer.taken : 0,
                 first[0],
                 places.keySet().stream().map(state.names.sources()::name).toList(),
@@ -241,6 +259,7 @@ public final class NumberExchange implements Section {
                     .forEach(kin -> {
                         // A child that outlived its parent counts on from their first fork.
                         kin.taken = state.recoveries.isOpen() ? 0 : log.end();
+                        kin.recovery = recovery();
                         kin.heard = log.end();
                     });
             peers.forEach(peer -> peer.mayHaveLostPast = state.recoveries.isOpen());
@@ -275,12 +294,16 @@ public final class NumberExchange implements Section {
     @Override
     public Items freeze() {
         List<long[]> frozen = peers.stream()
-                .map(peer -> new long[] {peer.taken, peer.heard, peer.copiedAt, peer.mayHaveLostPast ? 1 : 0})
+                .map(peer ->
+                        new long[] {peer.taken, peer.heard, peer.copiedAt, peer.mayHaveLostPast ? 1 : 0, peer.recovery})
                 .toList();
         return Items.of(
                 frozen,
-                (peer, out) ->
-                        out.varint(peer[0]).varint(peer[1]).varint(peer[2]).varint(peer[3]));
+                (peer, out) -> out.varint(peer[0])
+                        .varint(peer[1])
+                        .varint(peer[2])
+                        .varint(peer[3])
+                        .signed(peer[4]));
     }
 
     @Override
@@ -290,5 +313,6 @@ public final class NumberExchange implements Section {
         peers.getLast().heard = item.varint();
         peers.getLast().copiedAt = item.varint();
         peers.getLast().mayHaveLostPast = item.varint() == 1;
+        peers.getLast().recovery = item.signed();
     }
 }
