@@ -6,5 +6,5 @@
 - **Fix:** A term that follows its price takes no key there. A margin or liquid quantity is noted once with each price that it stood with, in a table of its own. Other changes of `liquid_quantity` have their own table too.
 - **Test:** `OldTermsTest.aLargeDailyFileCrowdsOutNoReplacedTerm`.
 - **Dropped:** Knowing a size by its new table alone. A split converts `liquid_quantity`, so an old row may no longer match the note.
-- **Cost:** Two more tables of up to 65,536 keys, in memory and in snapshots of version 5. With 60,000 instruments, past prices and sizes still reach back about a day.
+- **Cost:** Two more tables of up to 65,536 keys, in memory and in snapshots of version 5. With 60,000 instruments, past prices and sizes still reach back about a day: `aLargeDailyFileCrowdsOutNoPastSize` is expected to fail.
   The value that a size has at its first move out of proportion counts as having stood with every earlier price, so a return to it can be flagged.

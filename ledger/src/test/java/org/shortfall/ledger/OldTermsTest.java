@@ -12,6 +12,7 @@ import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 
 /** Rows that go back to earlier terms. Each is applied, and those that may be an old file's are flagged. */
@@ -342,6 +344,31 @@ class OldTermsTest {
         assertThat(desk.send(terms("X long_rate=0.3")) == REFUSED
                         || !doubts(desk, "A").isEmpty())
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "two days' files of 60,000 instruments crowd out a size that moved in proportion to its price",
+            withExceptions = AssertionError.class)
+    void aLargeDailyFileCrowdsOutNoPastSize() {
+        assertThat(doubtsOfAnOldSizeAfterFilesOf(60_000)).contains(OLD_TERMS);
+    }
+
+    @Test
+    void aSmallOneCrowdsOutNone() {
+        assertThat(doubtsOfAnOldSizeAfterFilesOf(100)).contains(OLD_TERMS);
+    }
+
+    private List<Reason.Cause> doubtsOfAnOldSizeAfterFilesOf(int stocks) {
+        String row = "F kind=future multiplier=50 price=%d contract_margin=%d";
+        save(row.formatted(5000, 12500));
+        desk.send(new OpeningPosition("A", "", "F", Quantity.of(1), Desk.price("5000")));
+        save(row.formatted(5040, 12600), row.formatted(5080, 12700));
+        for (String terms : List.of("50 liquid_quantity=5000", "51 liquid_quantity=4902", "52 liquid_quantity=4808")) {
+            IntStream.range(0, stocks).forEach(stock -> save("S" + stock + " kind=stock price=" + terms));
+        }
+        save(row.formatted(4900, 18375), row.formatted(5040, 12600));
+        return doubts(desk, "A");
     }
 
     private void save(String... rows) {
