@@ -749,6 +749,37 @@ class ActionOrderTest {
         assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"125", "101"})
+    void soItDoesIfItsRatioComesLast(String buyersMark) {
+        desk.tick("Y", buyersMark, 2);
+        desk.rig.apply(dividend(1, "X", "1", 20), new SymbolChange("X", "NEW"), new SymbolChange("Y", "NEW"));
+        restart(desk);
+
+        desk.send(split(1, 4, 5, 50, 100));
+
+        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
+        assertThat(doubts(desk, "B")).contains(DISPUTED_ACTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 15"})
+    void butARenamedBuyersOwnSplitIsNoRatio(boolean isMerged, long daysLater) {
+        desk.tick("Y", "125", 2);
+        desk.rig.apply(dividend(1, "Y", "1", 20), new SymbolChange("Y", "NEW"));
+        assertThat(desk.send(new SymbolChange("X", "NEW"))).isEqualTo(REFUSED);
+        if (isMerged) {
+            desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "NEW"));
+        }
+        long nowS = 200 + daysLater * DAY_S;
+        desk.clock(nowS);
+
+        assertThat(desk.send(new Split("splits", 9, "NEW", 2, 1, nowS * SECOND, nowS * SECOND)))
+                .isEqualTo(SAVED);
+
+        assertThat(doubts(desk, "B")).doesNotContain(DISPUTED_ACTION);
+    }
+
     @Test
     void aFillThatCameBeforeItsSymbolIsBustedInTheSharesFromBeforeAMerger() {
         Fill fill = new Fill("oms", 1, "C", "", "XN", 100, price("100"), 20 * SECOND);

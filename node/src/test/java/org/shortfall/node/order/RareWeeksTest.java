@@ -32,10 +32,6 @@ class RareWeeksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a merger that comes before both its ratio and its buyer's new symbol keeps the target's mark until the next tick",
-            withExceptions = AssertionError.class)
     void aCrossedMergerIsFlaggedThoughItsRatioIsLate() {
         assertThat(AnyOrderTest.run(-410778).failures()).isEmpty();
     }

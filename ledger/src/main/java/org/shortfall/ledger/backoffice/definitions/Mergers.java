@@ -71,13 +71,17 @@ public record Mergers(Sections state) {
 
     /** Whether this row may be a plain change of symbol, and the one that named the buyer the merger. */
     public boolean mayHaveCrossed(int target, int buyer, SymbolChange change) {
+        return isNewlyNamed(target, buyer, change) && ratioOf(buyer, state.arrivals.renamedNs(buyer)) != null;
+    }
+
+    /** Whether the buyer got its symbol after what may be this row's time. */
+    public boolean isNewlyNamed(int target, int buyer, SymbolChange change) {
         long sinceNs = change.effectiveNs();
         if (sinceNs == 0) {
             Conversion ratio = ratioOf(target, state.arrivals.nowNs());
             sinceNs = ratio == null ? state.arrivals.nowNs() - Splits.TWINS_APART_NS : ratio.effectiveNs();
         }
-        long renamedNs = state.arrivals.renamedNs(buyer);
-        return renamedNs > Math.max(0, sinceNs) && ratioOf(buyer, renamedNs) != null;
+        return state.arrivals.renamedNs(buyer) > Math.max(0, sinceNs);
     }
 
     /** A late merger names its buyer as it was then called. That must not pass for the reuse of a ticker. */

@@ -47,7 +47,10 @@ public final class Arrivals implements Section {
     /** The stated time of its latest change of symbol, or else when that arrived. */
     private static final int RENAMED_NS = 12;
 
-    private final LongRows rows = new LongRows(RENAMED_NS + 1);
+    /** One more than the id of a stock whose change to that same symbol was then refused. */
+    private static final int RIVAL = 13;
+
+    private final LongRows rows = new LongRows(RIVAL + 1);
     private final Sections state;
     private long latestSettledNs;
 
@@ -141,11 +144,21 @@ public final class Arrivals implements Section {
     public void renamed(int id, long statedNs) {
         if (isInForce()) {
             rows.set(id, RENAMED_NS, statedNs == 0 ? nowNs() : statedNs);
+            rows.set(id, RIVAL, 0);
         }
     }
 
     public long renamedNs(int id) {
         return rows.get(id, RENAMED_NS);
+    }
+
+    void setRival(int id, int rival) {
+        rows.set(id, RIVAL, rival + 1L);
+    }
+
+    /** The stock that may be the true owner of this one's latest symbol, if a split of this time is a merger's ratio. Negative if none. */
+    int rivalAt(int id, long splitNs) {
+        return Math.abs(splitNs - renamedNs(id)) <= Splits.TWINS_APART_NS ? (int) rows.get(id, RIVAL) - 1 : -1;
     }
 
     public void merged(int survivor, long timeNs) {

@@ -88,6 +88,7 @@ public final class Disputes implements Section {
             booked(id, input);
             if (input instanceof Split split) {
                 state.arrivals.booked(id, split.effectiveNs());
+                doubtIfCrossed(id, split);
             } else if (input instanceof Dividend dividend) {
                 state.arrivals.booked(id, dividend.exTimeNs());
             }
@@ -101,12 +102,25 @@ public final class Disputes implements Section {
             raise(id, input, false);
             if (input instanceof SymbolChange change) {
                 int buyer = state.names.instruments().id(change.newSymbol());
-                if (new Mergers(state).mayHaveCrossed(id, buyer, change)) {
+                Mergers mergers = new Mergers(state);
+                if (mergers.mayHaveCrossed(id, buyer, change)) {
                     raise(buyer, input, true);
+                } else if (mergers.isNewlyNamed(id, buyer, change)) {
+                    state.arrivals.setRival(buyer, id);
                 }
             }
         }
         return verdict;
+    }
+
+    /** The split may be the ratio of a merger that was taken for a change of symbol, unless its rival has been merged since. */
+    private void doubtIfCrossed(int stock, Split split) {
+        InstrumentNames names = state.names.instruments();
+        int rival = state.arrivals.rivalAt(stock, split.effectiveNs());
+        if (state.instruments.isListed(rival) && names.survivor(rival) == rival) {
+            String symbol = names.name(stock);
+            raise(stock, new DisputedAction(symbol, Sort.SYMBOL_CHANGE, names.name(rival) + " to " + symbol, true));
+        }
     }
 
     /** Nobody can be flagged for an action until its name means something. A new instrument has missed only what is still to come. */
@@ -207,7 +221,10 @@ public final class Disputes implements Section {
     }
 
     private void raise(int id, Input action, boolean isCorrection) {
-        DisputedAction dispute = describe(id, action, isCorrection);
+        raise(id, describe(id, action, isCorrection));
+    }
+
+    private void raise(int id, DisputedAction dispute) {
         var _ = take(id, dispute);
         if (!state.propagation.isTaking()) {
             toCarry.add(dispute);
