@@ -6,12 +6,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
+import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
 import org.shortfall.storage.SnapshotId;
@@ -95,8 +97,7 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     private List<Stretch> stretches() {
         List<Stretch> stretches = new ArrayList<>();
         Mark from = new Mark(0, Long.MIN_VALUE, 0);
-        for (SnapshotId snapshot : history.snapshots()) {
-            Mark to = markOf(snapshot);
+        for (Mark to : marks().toList()) {
             stretches.add(new Stretch(from, to));
             from = to;
         }
@@ -139,9 +140,10 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     /** The time of the first position that the files still have, or zero if there is none yet. */
     long earliestNs() {
         if (!history.hasFirstEntry()) {
-            return history.snapshots().stream()
-                    .findFirst()
-                    .map(first -> markOf(first).timeNs)
+            // If all are damaged, the first says so.
+            return marks().findFirst()
+                    .or(() -> history.snapshots().stream().findFirst().map(this::markOf))
+                    .map(Mark::timeNs)
                     .orElse(0L);
         }
         ShardState state = empty().state();
@@ -150,6 +152,17 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
             var _ = recording.playWhile(replay, state, tag -> tag.timeNs() == 0);
             return state.tag().timeNs();
         }
+    }
+
+    /** A damaged snapshot is passed over, as a replay does. */
+    private Stream<Mark> marks() {
+        return history.snapshots().stream().flatMap(snapshot -> {
+            try {
+                return Stream.of(markOf(snapshot));
+            } catch (DamagedFileException _) {
+                return Stream.empty();
+            }
+        });
     }
 
     /** The time is in the first chunk, or under version 1 just after the instruments. */

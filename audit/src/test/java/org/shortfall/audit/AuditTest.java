@@ -11,7 +11,9 @@ import static org.shortfall.ledger.Inputs.instrument;
 import static org.shortfall.ledger.Inputs.longRate;
 import static org.shortfall.ledger.Inputs.stock;
 
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -209,6 +211,29 @@ class AuditTest {
     void anIdleTimeThatFastClocksHadShownIsRefused() {
         Audit audit = journalDated(i -> 100_000 + i + (i >= 25 && i <= 27 ? 600 : i >= 30 ? 3_600 : 0));
         assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(100_626))).hasMessageContaining("positions [26, 29]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedSnapshotBarsNoQuestionByTime(boolean isPruned) throws IOException {
+        var _ = journalDated(i -> i);
+        List<String> names = FileDisk.readOnly(archive).list();
+        Files.writeString(archive.resolve(firstWith("position-20", names)), "x".repeat(100));
+        if (isPruned) {
+            Files.delete(archive.resolve(firstWith("journal", names)));
+        }
+        Audit audit = Audit.of(data, archive);
+        assertThat(audit.positionAt(SECONDS.toNanos(85)).position()).isEqualTo(85);
+        assertThat(audit.earliestTimeNs()).isEqualTo(SECONDS.toNanos(isPruned ? 40 : 1));
+        if (isPruned) {
+            assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(25))).hasMessageContaining("no longer kept");
+        } else {
+            assertThat(audit.positionAt(SECONDS.toNanos(25)).position()).isEqualTo(25);
+        }
+    }
+
+    private static String firstWith(String part, List<String> names) {
+        return names.stream().filter(name -> name.contains(part)).findFirst().orElseThrow();
     }
 
     private Audit journalDated(IntToLongFunction secondsAtPosition) {

@@ -76,15 +76,16 @@ final class DataFolders {
     }
 
     /** While the archive fails or hangs, the past is answered as far back as the node's own folder goes. */
-    static Supplier<Audit> history(ClusterFolder cluster, NodeConfig node) {
+    static Supplier<Audit> history(ClusterFolder cluster, NodeConfig node, DataFolder folder) {
+        Disk own = folder.readOnlyView();
         Disk archive = cluster.archiveFolder(node)
                 .map(path -> new WatchedDisk(path.toString(), () -> FileDisk.readOnly(path), ARCHIVE_PATIENCE))
                 .orElse(null);
         return () -> {
             try {
-                return new Audit(History.open(FileDisk.readOnly(cluster.dataFolder(node)), archive));
+                return new Audit(History.open(own, archive));
             } catch (StorageException _) {
-                return Audit.of(cluster.dataFolder(node), null);
+                return new Audit(History.open(own, null));
             }
         };
     }

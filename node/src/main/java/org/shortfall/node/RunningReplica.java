@@ -56,7 +56,7 @@ final class RunningReplica implements AutoCloseable {
             Stages stages = threads.start(loop, sizing);
             PeerLinks links = new PeerLinks(
                     node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
-            Supplier<Audit> files = DataFolders.history(cluster, node);
+            Supplier<Audit> files = DataFolders.history(cluster, node, folder);
             replica = CompletableFuture.supplyAsync(
                             () -> new Replica(
                                     settings(cluster.config(), node, sizing),

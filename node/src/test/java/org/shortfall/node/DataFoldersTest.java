@@ -6,8 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.provision.Provisioner;
@@ -16,6 +21,32 @@ import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Origin;
 
 class DataFoldersTest {
+    @Test
+    @Timeout(60)
+    void aFolderKnowsOfTheReadsOfItsPast(@TempDir Path dir) throws InterruptedException {
+        ClusterFolder cluster = Provisioner.create(dir, Topologies.local(1, Topologies.DEFAULT_BASE_PORT, false));
+        NodeConfig node = cluster.config().node("a1");
+        DataFolders.initialise(cluster, node);
+        try (DataFolder folder = DataFolders.open(cluster, node)) {
+            Supplier<Audit> history = DataFolders.history(cluster, node, folder);
+            AtomicBoolean isOver = new AtomicBoolean();
+            CompletableFuture<Void> reads = CompletableFuture.runAsync(() -> {
+                while (!isOver.get()) {
+                    var _ = history.get().isWhole();
+                }
+            });
+            try {
+                while (folder.oldestRead().isEmpty()) {
+                    Thread.sleep(1);
+                }
+            } finally {
+                isOver.set(true);
+            }
+            reads.join();
+            assertThat(folder.oldestRead()).isEmpty();
+        }
+    }
+
     @Test
     void aFolderWhoseIdentityIsDamagedOrGoneIsSetAsideAndRebuilt(@TempDir Path dir) throws IOException {
         ClusterFolder cluster = Provisioner.create(dir, Topologies.local(1, Topologies.DEFAULT_BASE_PORT, false));

@@ -89,6 +89,7 @@ import org.shortfall.storage.StorageException;
 public final class Replica {
     private static final long STREAM_HEARTBEAT_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long BUSY_FOR_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long ARCHIVE_LOGGED_EVERY_NS = TimeUnit.MINUTES.toNanos(1);
     private static final long REPORT_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** After this long, a clock that has not been heard is taken to be at a dark site. */
@@ -141,6 +142,7 @@ public final class Replica {
     private long busyUntilNs;
     private long nextHeartbeatNs;
     private long nextReportNs;
+    private @Nullable Long archiveLoggedNs;
     private long peerMetAtNs;
 
     /**
@@ -548,7 +550,12 @@ public final class Replica {
     private void onArchiveFailed(StorageException failure) {
         stages.sequencer().execute(() -> {
             report.count("archive_failures");
-            environment.log("keeps its history, as its archive has failed: " + failure.getMessage());
+            // A disk that nears its reserve tries many times a second.
+            long nowNs = clock.monotonicNs();
+            if (archiveLoggedNs == null || nowNs - archiveLoggedNs >= ARCHIVE_LOGGED_EVERY_NS) {
+                archiveLoggedNs = nowNs;
+                environment.log("keeps its history, as its archive has failed: " + failure.getMessage());
+            }
         });
     }
 

@@ -54,6 +54,7 @@ final class Machine implements Environment {
     long diskStalledUntilNs;
     long archiveHungUntilNs;
     long archiveGoneUntilNs;
+    int archiveFailuresLogged;
     long indexHungUntilNs;
     long maxRetainedBytes = 1024 * KIB;
 
@@ -331,6 +332,7 @@ final class Machine implements Environment {
     @Override
     public void log(String event) {
         historyHasHoles |= event.startsWith("fetching the snapshot");
+        archiveFailuresLogged += event.contains("its archive has failed") ? 1 : 0;
         timeline.trace(NAMES.get(site) + " " + event);
     }
 

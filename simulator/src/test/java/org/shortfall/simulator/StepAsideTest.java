@@ -184,7 +184,8 @@ class StepAsideTest {
             s.cutAllPower();
             s.simulation.awaitServing();
             s.awaitSnapshots(s.a, 4);
-            assertThat(s.counter(s.a, "archive_failures")).isPositive();
+            assertThat(s.counter(s.a, "archive_failures")).isGreaterThan(1);
+            assertThat(s.a.archiveFailuresLogged).isOne();
             assertThat(s.a.disk.list()).contains("journal-000000000001");
 
             s.simulation.await("the oldest segment to go", () -> !s.a.disk.exists("journal-000000000001"));

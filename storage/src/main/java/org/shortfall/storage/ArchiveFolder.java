@@ -3,6 +3,7 @@ package org.shortfall.storage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.shortfall.storage.identities.SegmentFile;
 
 /**
@@ -30,7 +31,7 @@ final class ArchiveFolder {
         disk.syncFolder();
         List<ArchiveRun> runs = ArchiveRun.list(disk);
         runs.forEach(PendingFile::deleteLeftovers);
-        if (!runs.isEmpty() && isAhead(runs.getLast(), folder)) {
+        if (!runs.isEmpty() && hasLeft(runs.getLast(), folder)) {
             // The folder's own snapshots may pass the run's before it has anything to archive.
             try (PendingFile file =
                     new PendingFile(new ArchiveRun(disk, runs.getLast().number() + 1), BEGUN)) {
@@ -38,6 +39,11 @@ final class ArchiveFolder {
             }
         }
         return new ArchiveFolder(disk);
+    }
+
+    private static boolean hasLeft(Disk run, Disk folder) {
+        List<Segment> own = Segment.list(folder);
+        return own.isEmpty() ? isAhead(run, folder) : !continues(run, own.getFirst());
     }
 
     /** Whether a folder whose oldest segment is {@code first} goes on where the run ends. */
@@ -64,19 +70,20 @@ final class ArchiveFolder {
                         || archived.getLast().id().index() > own.getFirst().id().index());
     }
 
-    /** Copies a data folder's oldest segment. */
-    void keep(Segment oldest) {
-        PendingFile.copy(oldest.disk(), oldest.name(), runFor(oldest), oldest.name());
+    /** Copies a data folder's oldest segment, as that view of the folder reads it. */
+    void keep(Segment oldest, UnaryOperator<Disk> view) {
+        PendingFile.copy(view.apply(oldest.disk()), oldest.name(), runFor(oldest), oldest.name());
     }
 
     /** Copies segments of reports as they appear, so that few are left to copy when a snapshot that names them comes. */
     void keepSomeReports(Disk folder) {
-        keepReports(folder, MOST_REPORT_SEGMENTS_AT_ONCE);
+        keepReports(folder.exactView(), MOST_REPORT_SEGMENTS_AT_ONCE);
     }
 
-    void keep(SnapshotFile snapshot, Segment oldest) {
-        keepReports(snapshot.disk(), Long.MAX_VALUE);
-        PendingFile.copy(snapshot.disk(), snapshot.name(), runFor(oldest), snapshot.name());
+    void keep(SnapshotFile snapshot, Segment oldest, UnaryOperator<Disk> view) {
+        Disk folder = view.apply(snapshot.disk());
+        keepReports(folder, Long.MAX_VALUE);
+        PendingFile.copy(folder, snapshot.name(), runFor(oldest), snapshot.name());
     }
 
     /** All runs share them, since a name says what its segment holds. */

@@ -3,6 +3,7 @@ package org.shortfall.storage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class Archiver {
     };
     private Executor copying = Runnable::run;
     private Runnable onKept = () -> {};
+    private UnaryOperator<Disk> view = Disk::exactView;
     private volatile boolean isCopying;
     /** The name of the file that was copied last. */
     private volatile @Nullable String kept;
@@ -39,11 +41,26 @@ final class Archiver {
 
     /** Whether the archive has the folder's oldest segment. If not, it is copied once the archive is free. */
     boolean has(Segment oldest) {
-        return has(oldest.name(), archive -> archive.keep(oldest));
+        UnaryOperator<Disk> now = view;
+        return has(oldest.name(), archive -> archive.keep(oldest, now));
     }
 
     boolean has(SnapshotFile snapshot, Segment oldest) {
-        return has(snapshot.name(), archive -> archive.keep(snapshot, oldest));
+        UnaryOperator<Disk> now = view;
+        return has(snapshot.name(), archive -> archive.keep(snapshot, oldest, now));
+    }
+
+    /**
+     * A file that can't be read whole is not copied, as the error may pass. But one bad sector must not fill the disk, so the copies that
+     * this pass asks for take what can be read.
+     */
+    void pastBadSectors(Runnable pass) {
+        view = UnaryOperator.identity();
+        try {
+            pass.run();
+        } finally {
+            view = Disk::exactView;
+        }
     }
 
     void keepSomeReports(Disk folder) {

@@ -40,10 +40,14 @@ final class BadSectors {
         }
     }
 
+    static void readExactly(Reader file, long offset, ByteBuffer into) throws IOException {
+        long origin = offset - into.position();
+        while (into.hasRemaining() && file.read(into, origin + into.position()) >= 0) {}
+    }
+
     private static boolean tryRead(Reader file, long offset, ByteBuffer into) throws IOException {
         try {
-            long origin = offset - into.position();
-            while (into.hasRemaining() && file.read(into, origin + into.position()) >= 0) {}
+            readExactly(file, offset, into);
             return true;
         } catch (IOException e) {
             if (!DAMAGE.contains(String.valueOf(e.getMessage()))) {

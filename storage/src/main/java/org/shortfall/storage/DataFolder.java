@@ -112,6 +112,11 @@ public final class DataFolder implements AutoCloseable {
         return disk.oldestRead();
     }
 
+    /** For reading its {@link History}, on any thread. {@link #oldestRead} knows of those reads. */
+    public Disk readOnlyView() {
+        return disk.readOnlyView();
+    }
+
     /** Call when a start finds the folder sound. */
     public void onFoundSound() {
         BackupMarker.forgetUntraced(disk);
@@ -195,7 +200,11 @@ public final class DataFolder implements AutoCloseable {
         }
         long usedBytes = retention(0).usedBytes();
         Retention smaller = retention(Math.max(0, usedBytes - bytes));
-        smaller.trim();
+        if (archive == null) {
+            smaller.trim();
+        } else {
+            archive.pastBadSectors(smaller::trim);
+        }
         return smaller.usedBytes() < usedBytes;
     }
 

@@ -44,7 +44,20 @@ public interface Disk {
         return false;
     }
 
-    /** The serial number of the oldest read that is under way here, or in a subfolder. It never blocks. */
+    /** The same folder, for a caller that changes nothing. */
+    default Disk readOnlyView() {
+        return this;
+    }
+
+    /** The same folder, where a read of a bad sector fails instead of giving zeros. */
+    default Disk exactView() {
+        return this;
+    }
+
+    /**
+     * The serial number of the oldest read that is under way here, in a view or in a subfolder. A subfolder's writes and syncs count too, as
+     * reads queue behind them. It never blocks.
+     */
     default OptionalLong oldestRead() {
         return OptionalLong.empty();
     }

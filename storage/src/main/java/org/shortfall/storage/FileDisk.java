@@ -37,11 +37,10 @@ public final class FileDisk implements Disk {
     private final Path folder;
     private final boolean writable;
 
-    /** Subfolders share it. */
-    private final Reads reads;
+    private final Access access;
 
-    private FileDisk(Path folder, boolean writable, Reads reads) {
-        this.reads = reads;
+    private FileDisk(Path folder, boolean writable, Access access) {
+        this.access = access;
         this.folder = folder;
         this.writable = writable;
     }
@@ -49,7 +48,7 @@ public final class FileDisk implements Disk {
     /** Opens a folder. One that is missing is created, for its owner alone. */
     public static FileDisk open(Path folder) {
         createDurably(folder.toAbsolutePath());
-        return new FileDisk(folder, true, new Reads(new AtomicLong(), ConcurrentHashMap.newKeySet()));
+        return new FileDisk(folder, true, new Access());
     }
 
     /** Opens a folder, which a running node may be using, without changing anything in it. */
@@ -57,7 +56,7 @@ public final class FileDisk implements Disk {
         if (!Files.isDirectory(folder)) {
             throw new StorageException("There is no folder " + folder);
         }
-        return new FileDisk(folder, false, new Reads(new AtomicLong(), ConcurrentHashMap.newKeySet()));
+        return new FileDisk(folder, false, new Access());
     }
 
     @Override
@@ -108,18 +107,28 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncFolder() {
-        sync(folder);
+        access.change(() -> sync(folder));
     }
 
     @Override
     public Disk subfolder(String name) {
         FileDisk opened = writable ? open(folder.resolve(name)) : readOnly(folder.resolve(name));
-        return new FileDisk(opened.folder, writable, reads);
+        return new FileDisk(opened.folder, writable, new Access(access.calls, true, access.isExact));
+    }
+
+    @Override
+    public Disk readOnlyView() {
+        return new FileDisk(folder, false, access);
+    }
+
+    @Override
+    public Disk exactView() {
+        return new FileDisk(folder, writable, new Access(access.calls, access.countsChanges, true));
     }
 
     @Override
     public OptionalLong oldestRead() {
-        return reads.underWay.stream().mapToLong(Long::longValue).min();
+        return access.calls.underWay.stream().mapToLong(Long::longValue).min();
     }
 
     @Override
@@ -188,7 +197,7 @@ public final class FileDisk implements Disk {
     }
 
     private RealFile openFile(Path file, OpenOption... options) {
-        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)), reads);
+        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)), access);
     }
 
     private static void run(String verb, Path path, IoAction action) {
@@ -210,7 +219,33 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private record Reads(AtomicLong begun, Set<Long> underWay) {}
+    /** A folder shares it with its views and subfolders. */
+    private record Calls(AtomicLong begun, Set<Long> underWay) {
+        void count(Runnable call) {
+            Long serial = begun.incrementAndGet();
+            underWay.add(serial);
+            try {
+                call.run();
+            } finally {
+                underWay.remove(serial);
+            }
+        }
+    }
+
+    /** @param countsChanges false for the top folder, as a journal or snapshot that hangs is noticed by its lag */
+    private record Access(Calls calls, boolean countsChanges, boolean isExact) {
+        Access() {
+            this(new Calls(new AtomicLong(), ConcurrentHashMap.newKeySet()), false, false);
+        }
+
+        void change(Runnable call) {
+            if (countsChanges) {
+                calls.count(call);
+            } else {
+                call.run();
+            }
+        }
+    }
 
     private interface IoCall<T> {
         T call() throws IOException;
@@ -220,7 +255,7 @@ public final class FileDisk implements Disk {
         void run() throws IOException;
     }
 
-    private record RealFile(Path path, FileChannel channel, Reads reads) implements DiskFile {
+    private record RealFile(Path path, FileChannel channel, Access access) implements DiskFile {
         @Override
         public long size() {
             return call("measure", path, channel::size);
@@ -228,23 +263,20 @@ public final class FileDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) {
-            Long serial = reads.begun.incrementAndGet();
-            reads.underWay.add(serial);
-            try {
-                run("read", path, () -> BadSectors.read(channel::read, this::size, offset, into));
-            } finally {
-                reads.underWay.remove(serial);
-            }
+            IoAction read = access.isExact
+                    ? () -> BadSectors.readExactly(channel::read, offset, into)
+                    : () -> BadSectors.read(channel::read, this::size, offset, into);
+            access.calls.count(() -> run("read", path, read));
         }
 
         @Override
         public void write(long offset, ByteBuffer bytes) {
             long origin = offset - bytes.position();
-            run("write", path, () -> {
+            access.change(() -> run("write", path, () -> {
                 while (bytes.hasRemaining()) {
                     channel.write(bytes, origin + bytes.position());
                 }
-            });
+            }));
         }
 
         @Override
@@ -254,7 +286,7 @@ public final class FileDisk implements Disk {
 
         @Override
         public void sync() {
-            run("sync", path, () -> channel.force(false));
+            access.change(() -> run("sync", path, () -> channel.force(false)));
         }
 
         @Override

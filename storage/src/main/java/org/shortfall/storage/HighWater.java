@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Notes how far a data folder has come, in a file outside it, so that an older copy of the folder is known for one whatever made it.
  * The note follows each sync and is not synced itself: it may fall short, and is never ahead. A folder that has lost its note may be of any age.
+ *
+ * <p>The file has the note in two pages, so that one bad sector loses nothing. A power cut can garble both, as they are not synced. So a
+ * third page has the start alone, and is written only then.
  */
 final class HighWater implements AutoCloseable {
     /**
@@ -29,6 +32,7 @@ final class HighWater implements AutoCloseable {
     private static final long MOST_ID = 999_999_999_999_999_999L;
     private static final int FIGURES_BYTES = 3 * Long.BYTES;
     private static final int NOTE_BYTES = FIGURES_BYTES + Integer.BYTES;
+    private static final int START_PAGE_AT = 2 * Block.BYTES;
 
     /** A journal only grows while its node runs. A start may cut it, or begin another. */
     private record Mark(long start, long segment, long place) {
@@ -42,9 +46,10 @@ final class HighWater implements AutoCloseable {
     private final byte[] owner;
     private final Consumer<String> events;
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
+    private final ByteBuffer twoNotes = ByteBuffer.allocate(Block.BYTES + NOTE_BYTES);
     private @Nullable DiskFile file;
     private @Nullable Mark found;
-    private boolean isBlank;
+    private boolean wasRead;
     private long start;
 
     HighWater(Disk data, Disk outside, FolderIdentity identity, Consumer<String> events) {
@@ -56,11 +61,13 @@ final class HighWater implements AutoCloseable {
         try {
             DiskFile opened = outside.exists(name) ? outside.open(name) : outside.create(name);
             file = opened;
-            opened.read(0, note);
-            isBlank = note.position() == 0;
-            if (!note.hasRemaining() && note.getInt(FIGURES_BYTES) == checksum()) {
-                found = new Mark(note.getLong(0), note.getLong(Long.BYTES), note.getLong(2 * Long.BYTES));
+            for (int at = 0; found == null && at <= START_PAGE_AT; at += Block.BYTES) {
+                opened.read(at, note.clear());
+                if (!note.hasRemaining() && note.getInt(FIGURES_BYTES) == checksum()) {
+                    found = new Mark(note.getLong(0), note.getLong(Long.BYTES), note.getLong(2 * Long.BYTES));
+                }
             }
+            wasRead = true;
         } catch (StorageException e) {
             giveUp(e);
         }
@@ -91,7 +98,7 @@ final class HighWater implements AutoCloseable {
     /** Whether the node has been further than a journal that ends here, or may have been, in another folder or on another machine. */
     boolean mayBePast(Journal.Start end) {
         return found == null
-                ? isBlank && folderIds().getFirst() != NEVER_NOTED
+                ? wasRead && folderIds().getFirst() != NEVER_NOTED
                 : !folderIds().contains(found.start) || found.isPast(end);
     }
 
@@ -100,11 +107,10 @@ final class HighWater implements AutoCloseable {
      * record by now.
      */
     void begin() {
-        if (found != null && folderIds().contains(found.start)) {
-            start = found.start;
-        } else {
-            noteDurably(folderIds().getFirst());
-        }
+        noteDurably(
+                found != null && folderIds().contains(found.start)
+                        ? found.start
+                        : folderIds().getFirst());
         if (file != null) {
             long next = new SecureRandom().nextLong(1, MOST_ID);
             nameStartsFile(next + "-" + start);
@@ -129,6 +135,8 @@ final class HighWater implements AutoCloseable {
         if (file != null) {
             try {
                 file.sync();
+                file.write(START_PAGE_AT, note.clear());
+                file.sync();
                 outside.syncFolder();
             } catch (StorageException e) {
                 giveUp(e);
@@ -139,8 +147,9 @@ final class HighWater implements AutoCloseable {
     void onSynced(long segment, long place) {
         if (file != null) {
             note.clear().putLong(start).putLong(segment).putLong(place);
+            note.putInt(checksum());
             try {
-                file.write(0, note.putInt(checksum()).flip());
+                file.write(0, twoNotes.clear().put(0, note.array()).put(Block.BYTES, note.array()));
             } catch (StorageException e) {
                 giveUp(e);
             }

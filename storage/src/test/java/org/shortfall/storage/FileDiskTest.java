@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,27 @@ class FileDiskTest {
             reads.join();
         }
 
+        assertThat(disk.oldestRead()).isEmpty();
+    }
+
+    @Test
+    @Timeout(60)
+    void andOfWritesAndSyncsThere(@TempDir Path folder) {
+        Disk disk = FileDisk.open(folder);
+        Disk below = disk.subfolder("below");
+        try (DiskFile file = below.create("file")) {
+            ByteBuffer bytes = ByteBuffer.allocate(1 << 16);
+            for (Runnable call : List.<Runnable>of(() -> file.write(0, bytes.clear()), file::sync, below::syncFolder)) {
+                CompletableFuture<Void> seen = CompletableFuture.runAsync(() -> {
+                    while (disk.oldestRead().isEmpty()) {
+                        Thread.onSpinWait();
+                    }
+                });
+                while (!seen.isDone()) {
+                    call.run();
+                }
+            }
+        }
         assertThat(disk.oldestRead()).isEmpty();
     }
 }

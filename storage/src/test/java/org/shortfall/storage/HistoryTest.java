@@ -7,9 +7,13 @@ import static org.shortfall.storage.TestNode.entriesOf;
 import static org.shortfall.storage.TestNode.idOf;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
     private final SimulatedDisk disk = TestNode.initialisedDisk(1);
@@ -91,6 +95,63 @@ class HistoryTest {
         History history = History.open(disk, archive);
         assertThat(entriesOf(history.from(0))).hasSize(archived);
         assertThat(entriesOf(history.from(idOf(1000).position()))).hasSize(400);
+    }
+
+    @Test
+    void aRestoredFolderBeginsARunThoughTheLastHasNoSnapshotYet() {
+        StorageOptions options = SMALL.withHistoryBytes(0).withArchive(() -> archive);
+        TestNode node = new TestNode(disk, options);
+        node.write(1);
+        SimulatedDisk backup = disk.copy();
+        work(node, 2);
+        assertThat(archive.list())
+                .anyMatch(name -> name.contains("journal"))
+                .noneMatch(name -> name.contains("snapshot"));
+        disk.killProcess();
+        var _ = new TestNode(disk, options);
+        assertThat(ArchiveRun.list(archive)).hasSize(1);
+
+        disk.restore(backup);
+        for (int start = 0; start < 2; start++) {
+            var _ = new TestNode(disk, options);
+            disk.killProcess();
+            assertThat(ArchiveRun.list(archive)).hasSize(2);
+        }
+        assertThatThrownBy(() -> History.open(archive, null).ofThePresent(_ -> List.of()))
+                .hasMessageContaining("a recovery may have lost");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-000000000001", "snapshot-20-term-1-position-200"})
+    void aFileThatCannotBeReadForAWhileIsArchivedWhenItCan(String name) {
+        BadSectorDisk failing = new BadSectorDisk(disk);
+        TestNode node = new TestNode(failing, SMALL.withHistoryBytes(0).withArchive(() -> archive));
+        List<StorageException> failures = new ArrayList<>();
+        node.folder.archiveOn(Runnable::run, _ -> {}, failures::add);
+        failing.unreadable.add(name);
+        work(node, 5);
+        failing.unreadable.clear();
+        work(node, 5);
+
+        assertThat(disk.list()).doesNotContain(name);
+        History history = History.open(disk, archive);
+        assertThat(entriesOf(history.from(0))).hasSize(200);
+        assertThat(history.from(200).snapshot()).isEqualTo(idOf(20));
+        assertThat(failures).isNotEmpty();
+    }
+
+    @Test
+    void oneThatStaysSoIsArchivedAsItIsOnceTheDiskNeedsRoom() {
+        BadSectorDisk failing = new BadSectorDisk(disk);
+        TestNode node = new TestNode(failing, SMALL.withHistoryBytes(0).withArchive(() -> archive));
+        node.folder.archiveOn(Runnable::run, _ -> {}, _ -> {});
+        failing.unreadable.add("journal-000000000001");
+        work(node, 5);
+        assertThat(disk.list()).contains("journal-000000000001");
+
+        assertThat(node.folder.dropHistory(Long.MAX_VALUE)).isTrue();
+        assertThat(disk.list()).doesNotContain("journal-000000000001");
+        assertThat(entriesOf(History.open(disk, archive).from(200))).hasSize(80);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.storage.TestNode.SMALL;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -89,10 +90,50 @@ class OldCopyTest {
     }
 
     @Test
-    void aMarkThatIsDamagedOrCannotBeKeptStopsNothing() throws IOException {
+    void aNoteThatIsWhollyGarbledIsLost() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
         run(data, machine, 3);
         Files.writeString(machine.resolve("a1.high-water"), "x".repeat(28));
-        assertThat(run(data, machine, 3)).isEqualTo(Condition.CLEAN);
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneBadPageOfTheNoteHidesNoCopy(int page) throws IOException {
+        try (TestNode node = start(data, machine)) {
+            node.write(3);
+            copyFiles(data, copy);
+            node.write(1);
+        }
+        garble(page);
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    @Test
+    void whatAPowerCutCanGarbleHidesNoCopyFromAnEarlierStart() throws IOException {
+        run(data, machine, 3);
+        copyFiles(data, copy);
+        run(data, machine, 3);
+        garble(0, 1);
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    private void garble(int... pages) {
+        try (DiskFile note = FileDisk.open(machine).open("a1.high-water")) {
+            for (int page : pages) {
+                note.write(Block.offsetOf(page), ByteBuffer.allocate(Long.BYTES));
+            }
+        }
+    }
+
+    @Test
+    void aMarkThatIsPartlyDamagedOrCannotBeKeptStopsNothing() throws IOException {
+        run(data, machine, 3);
+        for (int[] pages : new int[][] {{0}, {1}, {2}, {0, 1}}) {
+            garble(pages);
+            assertThat(run(data, machine, 3)).isEqualTo(Condition.CLEAN);
+        }
         Files.createDirectory(newMachine.resolve("a1.high-water"));
         try (TestNode node = start(data, newMachine)) {
             node.write(3);

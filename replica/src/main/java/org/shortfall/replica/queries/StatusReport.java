@@ -114,7 +114,7 @@ public final class StatusReport {
         } else if (progress.isStuck()) {
             return "its ledger has stopped, at a slow input or at a disk that does not answer";
         } else if (progress.hasHungRead()) {
-            return "a read of its data folder hangs, so it has stepped aside: check its disk";
+            return "a read of its data folder hangs, or a write of its fill index, so it has stepped aside: check its disk";
         } else if (waitingFor != null) {
             return "waiting for " + waitingFor;
         } else if (!progress.hasOwnAccounts()) {

@@ -1,0 +1,9 @@
+# A failed archive fills every disk (open)
+
+- **Found by** a tester of the operator's tools (a model).
+- **How it showed.** The shared archive's mount failed, so no node dropped history. At the reserve fills were refused, but prices used it up, and the nodes stopped with "No space left". Meanwhile each logged the failure 20 times a second.
+- **Cause.** Nothing that the archive lacks is dropped, and a full shard goes on journaling prices. No finite disk allows both for ever.
+- **Not done: dropping without the archive.** All three nodes would drop the same oldest history, which has fills and can't be replaced. A stopped shard loses nothing that was saved.
+- **Not tried: refusing prices too** once most of the reserve is gone. The nodes would stay up and answer stale, which is the better end. It needs a new level in the members' reports, and a gate on epochs.
+- **Fixed.** The failure is logged once a minute: `StepAsideTest.nodesStartAndServeWhileTheirArchivesFailAndLoseNoHistory`.
+- **Test.** `faults/operator/failed_archive_fills_every_disk.py`.
