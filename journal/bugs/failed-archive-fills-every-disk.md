@@ -7,3 +7,4 @@
 - **Not tried: refusing prices too** once most of the reserve is gone. The nodes would stay up and answer stale, which is the better end. It needs a new level in the members' reports, and a gate on epochs.
 - **Fixed.** The failure is logged once a minute: `StepAsideTest.nodesStartAndServeWhileTheirArchivesFailAndLoseNoHistory`.
 - **Test.** `faults/operator/failed_archive_fills_every_disk.py`.
+- **The way out, as run twice.** With the archive mended and no more room, nodes stopped again on a write that failed before their history had drained. All three ran after three rounds of starts in one run, and after four in the other, where the disks were enlarged for the last.
