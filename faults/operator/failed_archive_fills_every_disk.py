@@ -96,7 +96,9 @@ def trial(c):
         if time.time() > told + 10:
             told = time.time()
             fill = c.call(n, "/v1/fills", fills(sequence, 1))
-            say("%d MiB of prices; %s uses %d MiB; a fill gets %s" % (sent / 2**20, n, used(c.data(n)) >> 20, fill[0]))
+            say(
+                "%d MiB of prices; %s uses %d MiB; a fill gets %s" % (sent / 2**20, n, used(c.data(n)) >> 20, fill[0])
+            )
     dead = [n for n in shard(1) if c.procs[n].poll() is not None]
     if not dead:
         return False, "all three run, and A's equity is %s" % c.answer("A")["equity"]
@@ -105,11 +107,15 @@ def trial(c):
     start(c, dead)
     time.sleep(20)
     again = {n: c.call(n, "/v1/accounts/A")[0] for n in shard(1)}
-    return True, "%s stopped: %s. A read 20 s after their restart: %s. The first logged the archive's failure %d times" % (
-        dead,
-        words,
-        again,
-        log.count("archive has failed"),
+    return (
+        True,
+        "%s stopped: %s. A read 20 s after their restart: %s. The first logged the archive's failure %d times"
+        % (
+            dead,
+            words,
+            again,
+            log.count("archive has failed"),
+        ),
     )
 
 
