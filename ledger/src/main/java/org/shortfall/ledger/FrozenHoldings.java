@@ -224,7 +224,7 @@ public final class FrozenHoldings {
     private Use useOfHeld(int id, Terms terms) {
         Settlement settlement = adjustments.getOrDefault(id, Adjustment.NONE).settlement();
         if (terms.expiryDay() == Terms.NO_EXPIRY) {
-            return settlement == null ? Use.HELD : Use.ENDING;
+            return settlement == null && !hasSettledUnderlying(terms) ? Use.HELD : Use.ENDING;
         } else if (terms.expiryDay() > JournalDays.dayAt(cutOffNs)) {
             return mayHaveEndedEarly(id, terms, settlement) ? Use.ENDING : Use.HELD;
         } else if (settlement != null) {
@@ -240,7 +240,10 @@ public final class FrozenHoldings {
         return Use.ENDING;
     }
 
-    /** An option ends with its underlying, and any contract may be settled a day early. One that paid nothing leaves the same cash. */
+    /**
+     * An option ends with its underlying, any contract may be settled a day early, and some markets close before the journal's day
+     * begins. One that paid nothing leaves the same cash.
+     */
     private boolean mayHaveEndedEarly(int id, Terms terms, @Nullable Settlement settlement) {
         if (settlement != null
                 && settlement.price() == 0
@@ -249,11 +252,13 @@ public final class FrozenHoldings {
             return false;
         }
         return settledNs.getOrDefault(id, Long.MAX_VALUE) < JournalDays.startNs(terms.expiryDay())
-                || (terms.kind().isOption()
-                        && adjustments
-                                        .getOrDefault(terms.underlying(), Adjustment.NONE)
-                                        .settlement()
-                                != null);
+                || cutOffNs >= terms.expiryDay() * Times.NS_PER_DAY
+                || hasSettledUnderlying(terms);
+    }
+
+    private boolean hasSettledUnderlying(Terms terms) {
+        return terms.kind().isOption()
+                && adjustments.getOrDefault(terms.underlying(), Adjustment.NONE).settlement() != null;
     }
 
     private Article article(int id, LaterPostings later) {

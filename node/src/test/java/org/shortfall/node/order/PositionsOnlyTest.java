@@ -57,7 +57,7 @@ class PositionsOnlyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {7, 13, 19})
+    @ValueSource(ints = {0, 5, 7, 13, 19})
     void oneThatIsGoneBeforeTheCloseOfItsLastDayMayHaveDoneEither(int hour) {
         hold("C90");
         send("expiries", "instrument", "C90", "price", 10);
@@ -99,6 +99,18 @@ class PositionsOnlyTest {
         if (isSettled) {
             send("expiries", "instrument", "CY", "price", 2);
         }
+
+        assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(true, Break::heldBack);
+        send("expiries", "instrument", "CY", "price", 2);
+        assertCash("1400");
+    }
+
+    @Test
+    void soMayOneThatStatesNoExpiry() {
+        send(Row.of("instruments", "instrument", "CY", "kind", "call", "underlying", "Y")
+                .with("strike", 8, "price", 2));
+        hold("CY");
+        send("expiries", "instrument", "Y", "price", 10);
 
         assertThat(apply(TUESDAY_NIGHT)).singleElement().returns(true, Break::heldBack);
         send("expiries", "instrument", "CY", "price", 2);
