@@ -382,6 +382,41 @@ class MayBeStatedTest {
         assertThat(causes("A")).isEqualTo(flagged ? List.of(Reason.Cause.DIVIDEND_IN_BREAK) : List.of());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-34 -33 -33", "5000 -5100", "-5100 5000", "-100"})
+    void soMayASweepInAnyPartsUntilItIsSentAsCash(String amounts) {
+        desk.send(DIVIDEND);
+        reconcile(30 * HOUR, 0);
+        long sequence = 0;
+        for (String amount : amounts.split(" ", -1)) {
+            dismiss(cash(++sequence, Long.parseLong(amount), "USD", 25 * HOUR));
+            desk.restart();
+        }
+        reconcile(60 * HOUR, 0);
+        assertThat(causes("A")).containsExactly(Reason.Cause.DIVIDEND_IN_BREAK);
+
+        desk.send(cash(9, -100, "USD", 70 * HOUR));
+        OpenDoubts open = desk.rig.await(done -> desk.rig.ledger.doubts(new Query.Doubts(100, 10, null), 0, done));
+        open.list(List.of()).items().stream()
+                .filter(item -> item.reason().cause() == Reason.Cause.DIVIDEND_IN_BREAK)
+                .forEach(item -> desk.send(new Dismissal("A", item.position(), "ann", "it was swept out")));
+        assertThat(causes("A")).isEmpty();
+        assertThat(desk.cash("A")).isEqualByComparingTo("1000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD, 45", "EUR, 25"})
+    void cashOfAnotherStatementOrCurrencyIsNoPartOfIt(String currency, long hour) {
+        desk.send(DIVIDEND);
+        reconcile(30 * HOUR, 0);
+        reconcile(60 * HOUR, 0);
+        dismiss(cash(1, 5000, "USD", 25 * HOUR));
+        dismiss(cash(2, -5100, currency, hour * HOUR));
+        dismiss(FILL);
+
+        assertThat(causes("A")).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(
             value = "a dividend is lost until its pay date if a deposit that only a statement has is just its amount",

@@ -23,7 +23,10 @@ record StatedMoney(Sections state) {
     void dismissed(int account, CashMovement cash) {
         int currency = state.instruments.currencyId(cash.currency());
         if (dismissedWithNoBreak(account, currency, cash.amount(), cash.timeNs())) {
-            doubtUnpaid(account, currency, cash.amount().negate(), false);
+            // It may be a part of a sweep, or be netted with other cash, so only the amount of one that is alone tells.
+            Dismissed change = new Dismissed(currency, 0, cash.timeNs());
+            doubtUnpaid(account, currency, cash.amount().negate(), meetsAnother(account, change));
+            state.history.hadDismissed(account, change);
         }
     }
 
@@ -50,16 +53,21 @@ record StatedMoney(Sections state) {
 
     /** Whether the holding may have been as before by the statement: the instrument has ended, or a dismissed trade went the other way. */
     private boolean mayBeUndone(int account, Dismissed change) {
-        Shown shown = state.history.of(account);
-        long sinceNs = change.timeNs() > shown.checkedNs() ? shown.checkedNs() : 0;
-        IntUnaryOperator survivor = state.names.instruments()::survivor;
         return state.adjustments.isSettled(change.instrument())
                 || state.unadjusted.expiredBefore(
                         change.instrument(), state.cutOffs.of(account).cashNs() + Times.NS_PER_DAY)
-                || shown.dismissed().stream()
-                        .anyMatch(other -> other.timeNs() > sinceNs
-                                && other.sign() * change.sign() <= 0
-                                && survivor.applyAsInt(other.instrument()) == survivor.applyAsInt(change.instrument()));
+                || meetsAnother(account, change);
+    }
+
+    /** Whether its statement may have had another dismissed change of the same thing, which may have gone the other way. */
+    private boolean meetsAnother(int account, Dismissed change) {
+        Shown shown = state.history.of(account);
+        long sinceNs = change.timeNs() > shown.checkedNs() ? shown.checkedNs() : 0;
+        IntUnaryOperator survivor = state.names.instruments()::survivor;
+        return shown.dismissed().stream()
+                .anyMatch(other -> other.timeNs() > sinceNs
+                        && other.sign() * change.sign() <= 0
+                        && survivor.applyAsInt(other.instrument()) == survivor.applyAsInt(change.instrument()));
     }
 
     /** The break can't stand for a late dividend too, whether that has come already or is still to come. */

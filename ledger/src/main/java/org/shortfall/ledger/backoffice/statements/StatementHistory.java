@@ -55,7 +55,7 @@ public final class StatementHistory {
     /** The latest statement that was taken to include dividends, and the first of those. */
     public record Included(long cutOffNs, Accrual first) {}
 
-    /** The latest dismissed change to a holding that left no break. Its sign is zero if that is not known. */
+    /** The latest dismissed change to a holding, or to a currency's balance, that left no break. Its sign is zero if that is not known. */
     public record Dismissed(int instrument, int sign, long timeNs) {}
 
     /**
@@ -114,7 +114,7 @@ public final class StatementHistory {
             if (!dismissed.isEmpty()) {
                 out.varint(dismissed.size());
                 dismissed.forEach(
-                        each -> out.varint(each.instrument).signed(each.sign).i64(each.timeNs));
+                        each -> out.signed(each.instrument).signed(each.sign).i64(each.timeNs));
             }
         }
 
@@ -138,7 +138,7 @@ public final class StatementHistory {
                     : new Included(in.varint(), new Accrual(in.varint(), (int) in.varint()));
             long offsetNs = (present & OFFSET) == 0 ? 0 : in.varint();
             List<Dismissed> dismissed = Stream.generate(
-                            () -> new Dismissed((int) in.varint(), (int) in.signed(), in.i64()))
+                            () -> new Dismissed((int) in.signed(), (int) in.signed(), in.i64()))
                     .limit((present & DISMISSED) == 0 ? 0 : in.varint())
                     .toList();
             return new Shown(
