@@ -16,6 +16,8 @@
  * With FOUNDING the shard is a forked one. Nobody votes until its parent has recorded that it begins, and a boot that
  * started before that may be verified at any later time.
  *
+ * With NEW_DISKS the shard starts as init made it. A node that has not voted, taken an entry or been verified stores no term.
+ *
  * MARKS and PEER_VOUCHES_UNASKED are rules that the code does not have. journal/bugs/waits-with-two-sites-running.md says why.
  *
  * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
@@ -59,6 +61,9 @@ typedef Node {
 #ifdef FOUNDING
     bit verified;
     bit isFounder = true;  /* this boot started before the shard began */
+#elif defined(NEW_DISKS)
+    bit verified;
+    bit isNew = true;
 #else
     bit verified = true;
 #endif
@@ -225,7 +230,14 @@ inline enter(n, t) {
     fi
 }
 
+#ifdef NEW_DISKS
+#define STORE_TERM(n) node[n].isNew = false
+#else
+#define STORE_TERM(n) skip
+#endif
+
 inline verify(n) {
+    STORE_TERM(n);
     node[n].verified = true;
     badDisk = (badDisk == n -> NOBODY : badDisk)
 }
@@ -345,6 +357,9 @@ inline restart(n) {
 #ifndef PLEDGE_NOT_STORED
     node[n].term = (node[n].pledged > 0 -> node[n].pledged : node[n].term);
 #endif
+#ifdef NEW_DISKS
+    node[n].term = (node[n].isNew -> 0 : node[n].term);
+#endif
 #ifdef MARKS
     leaveMark(n);
 #endif
@@ -380,6 +395,7 @@ inline restart(n) {
 }
 
 inline spoil(n, old) {
+    STORE_TERM(n);
     badDisk = n;
     node[n].disk = old;
     node[n].log = old
@@ -461,6 +477,7 @@ inline append(n, t) {
 
 /* The follower takes the leader's first entry that it lacks, in place of whatever it had from there on. */
 inline takeEntry(n, t) {
+    STORE_TERM(n);
     prefix = 0;
     u = 1;
     do
@@ -479,6 +496,9 @@ inline takeEntry(n, t) {
 }
 
 inline cast(n, p, t) {
+#ifndef FIRST_VOTE_NOT_STORED
+    STORE_TERM(n);
+#endif
     node[n].disk = node[n].log;
     TERM(t).at[n].voteFor = p;
     TERM(t).at[n].voteLog = node[n].log;

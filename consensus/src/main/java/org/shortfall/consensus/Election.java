@@ -123,7 +123,6 @@ final class Election {
         if (!won && hasWinningVotes()) {
             won = true;
             standing.spendTerm();
-            standing.noteVoted();
         }
         if (won) {
             boolean ready = canLead && standing.termIsDurable();
@@ -161,13 +160,13 @@ final class Election {
     private void voteFor(int candidate, long term, boolean asPledge) {
         Invariant.check(term >= standing.firstFreeTerm(), "a node would vote twice in a term");
         Invariant.check(partnership.worksWith(candidate), "a node would vote without its partner");
+        standing.oweNoFirstVote();
         if (asPledge) {
             standing.storePledge(term);
         } else if (term > standing.term()) {
             enterTerm.accept(term);
         }
         standing.spendThrough(term);
-        standing.noteVoted();
         ballot = new Ballot(voter.link(candidate), term);
         spokeAt = AwakeClock.NEVER;
         repeat(ballot);

@@ -77,6 +77,10 @@ public final class Sequencer {
         }
         if (link.admits(envelope)) {
             voter.detector().heard(from);
+            if (envelope.message() instanceof Vote) {
+                // An empty log gets a vote only from a node that has found all three empty.
+                voter.standing().oweNoFirstVote();
+            }
             if (envelope.message() instanceof Vote vote && envelope.term() > term() && roles.takesPledgeFrom(from)) {
                 roles.onPledge(from, envelope.term(), vote);
             } else {

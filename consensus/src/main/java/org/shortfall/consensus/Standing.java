@@ -82,13 +82,18 @@ final class Standing {
         return era == Eras.of(end.term()) || era == ownEra || era == peersEra;
     }
 
-    /** Whether this disk had seen no term at the start, and the shard's first election can't do without this boot's vote. */
+    /** Whether this disk has had no part in any election, although the shard's first can't do without it. */
     boolean owesFirstVote() {
         return owesFirstVote && trust == Trust.UNVERIFIED;
     }
 
-    void noteVoted() {
+    /** Call before the term of a vote is entered, so that one write does for both. */
+    void oweNoFirstVote() {
+        boolean hasUnstoredTerm = owesFirstVote() && term > 0;
         owesFirstVote = false;
+        if (hasUnstoredTerm) {
+            termWrite = writeHardState();
+        }
     }
 
     void markDamaged() {
@@ -167,6 +172,7 @@ final class Standing {
 
     void verify() {
         check(floorKnown, "a node would be verified before it knows its term floor");
+        oweNoFirstVote();
         boolean wasDamaged = trust == Trust.DAMAGED;
         trust = Trust.VERIFIED;
         untraced = false;
@@ -183,8 +189,9 @@ final class Standing {
         return disk.isDurable(repairWrite);
     }
 
+    /** A new disk stores no term that it has only heard of, so that it is still new after a restart. It has promised nothing. */
     long writeHardState() {
-        return disk.writeHardState(Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
+        return disk.writeHardState(owesFirstVote() ? 0 : Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
     }
 
     void retire() {
@@ -221,7 +228,7 @@ final class Standing {
 
     void setAwaitsFounding(boolean awaits) {
         // Two nodes may begin a forked shard without the third.
-        owesFirstVote = false;
+        oweNoFirstVote();
         awaitsFounding = awaits;
     }
 

@@ -10,7 +10,6 @@ import static org.shortfall.consensus.Timeline.MS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The restart rule. The {@link Checker} fails any of these if a committed entry is lost or changed. */
 class RestartTest {
@@ -144,7 +143,6 @@ class RestartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A disk counts as new only while it has no term", withExceptions = AssertionError.class)
     void alsoIfOneLearnsTheTermFromTheOtherAndThenRestarts() {
         saveOnAAndBOnly();
         cluster.crash(A, B, C);
