@@ -100,7 +100,7 @@ final class Link {
 
     /** Returns whether the greeting made a new boot of the peer current. */
     boolean acceptsNewBoot(Hello hello) {
-        if (replacedBoots.contains(hello.boot())) {
+        if (replacedBoots.contains(hello.boot()) || isNoSuccessor(hello)) {
             return false;
         }
         peerNonce = hello.nonce();
@@ -113,6 +113,14 @@ final class Link {
         peerAble = false;
         ownNonce = random.nextLong();
         return true;
+    }
+
+    /**
+     * A boot that this one has never met, and that has heard this node all the same, heard an earlier boot of it. So it ran before the peer's
+     * current boot answered this one, and did not follow it.
+     */
+    private boolean isNoSuccessor(Hello hello) {
+        return peerBoot != 0 && hello.boot() != peerBoot && !hello.asking();
     }
 
     boolean admits(Envelope envelope) {

@@ -52,8 +52,24 @@ class CountingRulesTest {
     }
 
     @Test
+    void norIfItHasHeardAnEarlierBootOfThisNode() {
+        ScriptedPeers later = new ScriptedPeers(new LogRecord.Appended(OLD, 0));
+        later.sequencer.attest(0);
+        later.restart(B);
+        later.waitMs(100);
+        later.introduce(B, true);
+        later.greet(B, 3, PairState.NONE);
+        later.deliver(B, 4, VOTE);
+        assertThat(later.sequencer.isLeader()).isFalse();
+        later.introduce(C, true);
+        later.greet(C, 3, PairState.NONE);
+        later.deliver(C, 4, VOTE);
+        assertThat(later.sequencer.isLeader()).isTrue();
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "A node that has met only the successor takes the old boot for a later one",
+            value = "An old boot that never heard this node is taken for a later one",
             withExceptions = AssertionError.class)
     void norIfThisNodeHasStartedSince() {
         ScriptedPeers later = new ScriptedPeers(new LogRecord.Appended(OLD, 0));

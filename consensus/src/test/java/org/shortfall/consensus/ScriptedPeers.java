@@ -38,7 +38,12 @@ final class ScriptedPeers implements Host {
 
     /** The handshake with a peer, up to where A knows its boot but has admitted no greeting. */
     void introduce(int peer) {
-        Hello hello = new Hello(peer, 0, greetings[peer].nonce(), true, Trust.VERIFIED, false, PairState.NONE);
+        introduce(peer, false);
+    }
+
+    void introduce(int peer, boolean hasHeardAnEarlierBoot) {
+        Hello hello = new Hello(
+                peer, 0, greetings[peer].nonce(), !hasHeardAnEarlierBoot, Trust.VERIFIED, false, PairState.NONE);
         sequencer.onMessage(peer, ByteBuffer.wrap(WireWriter.join(new Envelope(0, 0, hello).encode())), ++nowNs);
     }
 
