@@ -276,6 +276,40 @@ class ForkFilesIT {
         assertThat(cluster.exported("c")).hasSize(ACCOUNTS);
     }
 
+    @Test
+    void twoNodesThatAreInstalledAgainDoNotBeginTheirShardAnew() throws Exception {
+        reshardWhileStopped();
+        List<String> lost = List.of("a2", "b2");
+        for (String node : lost) {
+            String[] copy = {
+                "cp", "-r", cluster.data(node).toString(), scratch.resolve(node).toString()
+            };
+            assertThat(new ProcessBuilder(copy).start().waitFor()).isZero();
+        }
+        PARENT.forEach(this::start);
+        lost.forEach(this::start);
+        awaitReady(lost);
+        for (String node : lost) {
+            lose(node);
+            Files.move(scratch.resolve(node), cluster.data(node));
+            Files.deleteIfExists(cluster.path.resolve(node + ".high-water"));
+        }
+
+        CHILD.forEach(this::start);
+
+        NodeStatus settled = Shell.await(
+                "an election, or the wait for an operator",
+                () -> status("c2"),
+                status -> status.leader() != null || status.explanation().contains("disks are empty or damaged"));
+        assertThat(settled.leader()).isNull();
+        for (String node : CHILD) {
+            Shell.await("the parent's state", () -> status(node).position() > 0);
+        }
+        attest("a2", "c2");
+        awaitReady(CHILD);
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+    }
+
     /** Returns the parent's position. */
     private long openAccounts(String prefix, int count) throws Exception {
         long before = status("a1").position();

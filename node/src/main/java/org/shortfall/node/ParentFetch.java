@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
@@ -47,7 +48,8 @@ final class ParentFetch {
 
     /**
      * Returns once the folder has it, however long the parent takes. If the shard is under way, the parent may have dropped
-     * its copy or, after a recovery, made another, so the node is left to rebuild from its peers.
+     * its copy or, after a recovery, made another, so the node is left to rebuild from its peers. So it is if only the parent
+     * says that the shard has begun: this folder may stand in for a lost one, and the peers may be down or lost too.
      */
     static void into(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         if (!cluster.config().slots().isNew(node.shard()) || !fetch(folder, cluster, node)) {
@@ -68,11 +70,21 @@ final class ParentFetch {
             ParentFetch headStart = new ParentFetch(early, folder, ForkFiles.BEFORE_THE_FORK);
             while (cluster.config().members(node.shard()).stream()
                     .noneMatch(peer -> !peer.equals(node) && ChildWatch.serves(client, peer))) {
-                if (fetch.fromAnyOfTwoThatAgree(sources)) {
-                    return true;
-                }
-                if (!fetch.wasAnswered) {
-                    headStart.follow(sources.getFirst(), node);
+                List<NodeConfig> agreeing = fetch.thoseThatAgree(sources);
+                try {
+                    if (!fetch.wasAnswered) {
+                        headStart.follow(sources.getFirst(), node);
+                    } else if (hasBegun(client, parent, node.shard())) {
+                        return false;
+                    } else if (agreeing.stream().anyMatch(fetch::from)) {
+                        return true;
+                    }
+                } catch (CompletionException e) {
+                    LOG.warn(
+                            "Could not ask shard {} whether shard {} has begun: {}",
+                            parent,
+                            node.shard(),
+                            e.getMessage());
                 }
                 LockSupport.parkNanos(REST.toNanos());
             }
@@ -80,12 +92,18 @@ final class ParentFetch {
         }
     }
 
+    private static boolean hasBegun(ShortfallClient client, int parent, int child) {
+        return client.query(parent, new Query.HasBegun(child), Consistency.CONFIRMED)
+                .join()
+                .value();
+    }
+
     /** Tries each of the parent's nodes once, and otherwise leaves the folder empty. */
     static void tryInto(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         try (ShortfallClient client = open(cluster, node)) {
             ParentFetch fetch =
                     new ParentFetch(client, folder, birthOf(cluster, node).version());
-            if (!fetch.fromAnyOfTwoThatAgree(sources(cluster, node))) {
+            if (fetch.thoseThatAgree(sources(cluster, node)).stream().noneMatch(fetch::from)) {
                 folder.abandon();
             }
         }
@@ -128,11 +146,11 @@ final class ParentFetch {
     }
 
     /** A parent's node may have diverged since it was last compared, and a child's three nodes would all agree on its state. */
-    private boolean fromAnyOfTwoThatAgree(List<NodeConfig> sources) {
+    private List<NodeConfig> thoseThatAgree(List<NodeConfig> sources) {
         Map<NodeConfig, List<String>> hashes = hashesAt(sources);
         return hashes.keySet().stream()
                 .filter(source -> Collections.frequency(hashes.values(), hashes.get(source)) > 1)
-                .anyMatch(this::from);
+                .toList();
     }
 
     /** For a parent's own node, whose copy will count as a second opinion. */

@@ -213,6 +213,9 @@ public sealed interface Query<R> {
      */
     record Founding(int version, int child, boolean begins) implements Command<Boolean> {}
 
+    /** Whether this shard has journaled the beginning of that child of its latest fork. */
+    record HasBegun(int child) implements Command<Boolean> {}
+
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
     record ForkFiles(int version) implements Command<ForkFileList> {}
 

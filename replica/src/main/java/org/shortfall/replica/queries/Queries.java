@@ -145,6 +145,8 @@ public final class Queries {
                         call.<WaitingAccounts>fromApplyThread(list -> list).accept(alikes.own()));
             case Query.Recoveries _ -> call.finish(ledger.recoveries()::lineage);
             case Query.Founding founding -> forks.found(founding, ledger, call.reply);
+            case Query.HasBegun(int child) ->
+                call.finish(() -> ledger.ownership().hasBegun(child));
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->
                 call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {

@@ -51,6 +51,9 @@ public final class Ownership implements Section {
     /** The latest fork's children that are known to have cast no vote. */
     private volatile List<Integer> unbegun = List.of();
 
+    /** Those whose beginning is on record. Nothing is known of a child that is in neither list. */
+    private volatile List<Integer> begun = List.of();
+
     public Ownership(int shard, Sections state, Effects effects) {
         this.shard = shard;
         this.state = state;
@@ -110,7 +113,9 @@ public final class Ownership implements Section {
             boolean isFirstTime =
                     state.versions.has(RuleChange.CHILDREN_ARE_FOUNDED_ONCE) && !state.recoveries.isOpen();
             unbegun = isFirstTime ? fork.children() : List.of();
-        } else if (fork.version() == version) {
+            begun = List.of();
+        } else if (fork.version() == version && isYetToBegin(fork.parent())) {
+            begun = with(begun, fork.parent());
             unbegun = unbegun.stream().filter(child -> child != fork.parent()).toList();
         }
     }
@@ -118,6 +123,15 @@ public final class Ownership implements Section {
     /** It is false once that child's own {@link Fork} has been journaled here. Any thread may call this. */
     public boolean isYetToBegin(int child) {
         return unbegun.contains(child);
+    }
+
+    /** Whether that child's nodes may have voted, by this shard's own record. Any thread may call this. */
+    public boolean hasBegun(int child) {
+        return begun.contains(child);
+    }
+
+    private static List<Integer> with(List<Integer> children, int child) {
+        return Stream.concat(children.stream(), Stream.of(child)).toList();
     }
 
     /** A child's beginning may be among what was lost. */
@@ -180,8 +194,10 @@ public final class Ownership implements Section {
             items.add(out ->
                     out.bool(false).varint(from.parent).varint(from.position).i64(from.timeNs));
         }
-        unbegun.forEach(
-                child -> items.add(out -> out.bool(false).varint(NO_PARENT).varint(child)));
+        for (int child : Stream.concat(unbegun.stream(), begun.stream()).toList()) {
+            boolean hasBegun = hasBegun(child);
+            items.add(out -> out.bool(false).varint(NO_PARENT).varint(child).bool(hasBegun));
+        }
         return Items.of(items, Consumer::accept);
     }
 
@@ -194,8 +210,12 @@ public final class Ownership implements Section {
         }
         int parent = (int) item.varint();
         if (parent == NO_PARENT) {
-            unbegun = Stream.concat(unbegun.stream(), Stream.of((int) item.varint()))
-                    .toList();
+            int child = (int) item.varint();
+            if (item.bool()) {
+                begun = with(begun, child);
+            } else {
+                unbegun = with(unbegun, child);
+            }
         } else {
             origin = new Origin(parent, item.varint(), item.i64());
         }
