@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The note follows each sync and is not synced itself: it may fall short, and is never ahead. A folder that has lost its note may be of any age.
  *
  * <p>The file has the note in two pages, so that one bad sector loses nothing. A power cut can garble both, as they are not synced. So a
- * third page has the start alone, and is written only then.
+ * third page is written only at a start.
  */
 final class HighWater implements AutoCloseable {
     /**
@@ -109,12 +109,12 @@ final class HighWater implements AutoCloseable {
     void begin() {
         noteDurably(
                 found != null && folderIds().contains(found.start)
-                        ? found.start
-                        : folderIds().getFirst());
+                        ? found
+                        : new Mark(folderIds().getFirst(), 0, 0));
         if (file != null) {
             long next = new SecureRandom().nextLong(1, MOST_ID);
             nameStartsFile(next + "-" + start);
-            noteDurably(next);
+            noteDurably(new Mark(next, 0, 0));
         }
         if (file != null || !wasStarted(data)) {
             nameStartsFile(Long.toString(start));
@@ -129,9 +129,9 @@ final class HighWater implements AutoCloseable {
         data.syncFolder();
     }
 
-    private void noteDurably(long id) {
-        start = id;
-        onSynced(0, 0);
+    private void noteDurably(Mark mark) {
+        start = mark.start;
+        onSynced(mark.segment, mark.place);
         if (file != null) {
             try {
                 file.sync();

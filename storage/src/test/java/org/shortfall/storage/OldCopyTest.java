@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.storage.TestNode.SMALL;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,6 +117,27 @@ class OldCopyTest {
         copyFiles(data, copy);
         run(data, machine, 3);
         garble(0, 1);
+        requireDamagedUntilRecorded(machine, false);
+    }
+
+    @Test
+    void aStartThatEndsBeforeItHasAnIdLeavesTheNoteAsItWas() throws IOException {
+        try (TestNode node = start(data, machine)) {
+            node.write(3);
+            copyFiles(data, copy);
+            node.write(1);
+        }
+        Disk folder = FileDisk.open(data);
+        Disk dying = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("rename")) {
+                        throw new IllegalStateException("killed");
+                    }
+                    return method.invoke(folder, arguments);
+                });
+        try (HighWater note = new HighWater(dying, FileDisk.open(machine), TestNode.IDENTITY, _ -> {})) {
+            assertThat(catchThrowable(note::begin)).hasMessage("killed");
+        }
         requireDamagedUntilRecorded(machine, false);
     }
 
