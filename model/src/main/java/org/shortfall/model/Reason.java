@@ -137,7 +137,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_IN_BREAK(
                 Flag.INCOMPLETE,
                 true,
-                "a statement may have other money in place of this dividend: dismiss this once a statement after the pay date is booked"),
+                "a statement may have other money in place of this dividend: book a statement from after the pay date, send the opposite cash movement if that still lacks the dividend, and then dismiss this"),
         FORGOTTEN_IN_DOUBT(
                 Flag.INCOMPLETE,
                 true,
