@@ -223,7 +223,7 @@ final class EveryKindJournal {
             case DISPUTED_ACTION ->
                 new DisputedAction(
                         pick(STOCKS), DisputedAction.Sort.SPLIT, random.nextInt(3) + ":7", random.nextBoolean());
-            case TERMS_DOUBT -> new TermsDoubt(pick(STOCKS), random.nextBoolean() ? "" : "long_rate");
+            case TERMS_DOUBT -> new TermsDoubt(pick(STOCKS), random.nextBoolean() ? "" : "long_rate", false);
             case DIVIDEND ->
                 new Dividend(
                         "vendor",

@@ -13,6 +13,7 @@ import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
+import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
 import java.util.List;
@@ -24,6 +25,7 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
@@ -38,6 +40,7 @@ class StockMergerTest {
     private static final Split RATIO = split(1, 8381, 10_000, 20, 20);
     private static final Dividend DIVIDEND = new Dividend("actions", 2, "BUYER", price("0.25"), 10 * SECOND);
     private static final SymbolChange MERGER = new SymbolChange("X", "BUYER");
+    private static final Input BUYERS_RATE = Rows.terms("BUYER long_rate=0.25");
 
     private final Desk desk = new Desk(
             stock("X", 84),
@@ -125,6 +128,8 @@ class StockMergerTest {
         desk.tick("X", "100", 1);
 
         desk.send(MERGER);
+        assertThat(doubts(desk, "B")).containsExactly(OLD_TERMS);
+        desk.send(BUYERS_RATE);
 
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
         assertThat(doubts(desk, "B")).isEmpty();
@@ -183,6 +188,8 @@ class StockMergerTest {
     @Test
     void withNoRatioAndNoSignOfAMergerMarksThatDifferFlagTheHolders() {
         assertThat(desk.send(MERGER)).isEqualTo(SAVED);
+        assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT, OLD_TERMS);
+        desk.send(BUYERS_RATE);
 
         assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
         assertThat(doubts(desk, "B")).isEmpty();

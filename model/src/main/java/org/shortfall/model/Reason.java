@@ -155,7 +155,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         OLD_TERMS(
                 Flag.INCOMPLETE,
                 true,
-                "a row that may be an old file's brought back an earlier term: send the right one, or confirm the instrument or dismiss the account's doubt"),
+                "a row that may be an old file's, or a merger, may have left an outdated term: send the right one, or confirm the instrument or dismiss the account's doubt"),
         TWO_GROUPS(Flag.INCOMPLETE, false, "the members of its class name two groups: make them agree"),
         HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it");
 

@@ -131,6 +131,8 @@ public enum Wording {
     LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(
             "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),
+    BEARS_ON_CLASS("%s: it bears on its whole class"),
+    TERM_OF_CLASS("a term of %1$s bears on its whole class: correct or confirm %1$s"),
     RECONCILE_CASH("reconcile its cash, and dismiss this");
 
     private final String template;

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.backoffice.prices.Repricing;
@@ -217,6 +218,14 @@ public final class InstrumentTable implements Section {
         Set<Integer> found = new TreeSet<>();
         byClassOrUnderlying.forEach(named, found::add);
         return found.stream().filter(listed::get).toList();
+    }
+
+    /** Those that name the class, and the one that it is named for. An option that names none is left out, as it goes with its underlying. */
+    public List<Integer> membersOf(int riskClass) {
+        return Stream.concat(Stream.of(riskClass), naming(riskClass).stream())
+                .filter(id -> isListed(id) && get(id).terms().namedClass(id) == riskClass)
+                .distinct()
+                .toList();
     }
 
     public int currencyId(String currency) {

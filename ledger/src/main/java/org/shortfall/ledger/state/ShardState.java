@@ -212,6 +212,7 @@ public final class ShardState {
         sections.prices.redefinedHoldings.flag();
         sections.prices.classes.flag();
         sections.prices.groups.flag();
+        sections.prices.oldClassTerms.flag();
         sections.doubts.tellBooks();
     }
 

@@ -163,6 +163,7 @@ public final class Renamings {
         }
         point(spelling, name, id);
         if (merges) {
+            state.replacedRates.merge(other, id);
             merge(other, id);
         }
         if (wasItsSymbol) {

@@ -1,16 +1,22 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.RecentKeys;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Account;
@@ -30,6 +36,9 @@ public final class ReplacedRates {
     private static final Set<String> MARKET_DATA = Set.of("volatility", "yield", "interest_rate");
 
     private static final String LIQUID_QUANTITY = "liquid_quantity";
+
+    /** An old file's feed flags by itself if it is wrong, so only a merger doubts one. */
+    private static final String FEED = "feed";
 
     /** These do so too where they are worked out from the price. Each has its value for an instrument that has none. */
     private static final Map<String, Long> SIZES =
@@ -72,9 +81,14 @@ public final class ReplacedRates {
     /**
      * An instrument with its opening price, or an account with 0, and its terms by column.
      *
+     * @param name an instrument's first, which no split or change of symbol alters
      * @param hasUnknownPast it is an instrument from before the upgrade, when no replaced term was noted
      */
     private record Row(String name, long price, Map<String, String> terms, boolean hasUnknownPast) {
+        Row named(String other) {
+            return new Row(other, price, terms, hasUnknownPast);
+        }
+
         long key(String about, String column) {
             return RecentKeys.key(about, name, Long.toString(price), column, term(column));
         }
@@ -114,8 +128,12 @@ public final class ReplacedRates {
         }
     }
 
-    /** The doubt on an instrument or an account. */
-    private record Doubt(boolean isOpen, Consumer<String> raise, Runnable end) {}
+    /**
+     * The doubt on an instrument or an account.
+     *
+     * @param names all that its past may be kept under, as those that were merged into it had their own
+     */
+    private record Doubt(List<String> names, boolean isOpen, Consumer<String> raise, Runnable end) {}
 
     private final Sections state;
 
@@ -144,13 +162,12 @@ public final class ReplacedRates {
         if (!applies() || state.propagation.isTaking() || (splits == null && old.equals(given))) {
             return;
         }
-        String name = state.names.instruments().name(id);
+        String name = firstName(id);
         long oldPrice = old.price();
         long newPrice = given.price();
         if (splits != null && splits.presentEra() > 0) {
-            // Rows are known as they were written, and a split keeps neither their price nor an option's name.
+            // Rows are known as they were written, and a split does not keep their price.
             Instrument first = splits.conversions().getFirst().before();
-            name = first.instrument();
             long key = RecentKeys.key(STATED_PRICE, name);
             oldPrice = rows.has(key) ? rows.timeNs(key) : first.price();
             newPrice = isWhole ? statedPrice : oldPrice;
@@ -159,19 +176,68 @@ public final class ReplacedRates {
             }
         }
         boolean hasUnknownPast = rows.has(UPGRADE) && !state.arrivals.isDefinitionRecorded(id);
+        Row row = new Row(name, newPrice, termsOf(given), hasUnknownPast);
+        List<String> names = Stream.concat(Stream.of(name), state.names.instruments().namesOf(id).stream())
+                .distinct()
+                .toList();
         change(
                 new Row(name, oldPrice, termsOf(old), hasUnknownPast),
-                new Row(name, newPrice, termsOf(given), hasUnknownPast),
+                row,
                 isWhole,
-                new Doubt(
-                        state.doubts.isOnInstrument(id, Cause.OLD_TERMS),
-                        detail -> decide(id, detail),
-                        () -> decide(id, "")));
+                new Doubt(names, isOpen(id), detail -> decide(id, row, detail), () -> decide(id, row, "")));
     }
 
-    private void decide(int id, String detail) {
-        news = new TermsDoubt(state.names.instruments().name(id), detail);
+    /**
+     * Comes just before one defined instrument is merged into another, whose terms stand. Nothing shows which terms are meant, so
+     * each that differs is doubted, as if an old row had displaced the other's. So is each that was in doubt already.
+     */
+    void merge(int from, int into) {
+        if (!applies() || state.propagation.isTaking()) {
+            return;
+        }
+        Row lost = rowOf(from);
+        Row kept = rowOf(into);
+        if (!isOpen(into)) {
+            clearDoubts(kept);
+        }
+        List<String> doubted = new ArrayList<>();
+        for (String column : kept.terms.keySet()) {
+            long displaced = isOpen(from) && rows.has(lost.doubtKey(column))
+                    ? rows.timeNs(lost.doubtKey(column))
+                    : lost.fingerprint(column);
+            boolean isUnstatedExpiry =
+                    column.equals("expiry") && state.instruments.get(from).expiry() == null;
+            if (displaced != kept.fingerprint(column) && !isUnstatedExpiry) {
+                rows.put(kept.doubtKey(column), displaced);
+                doubted.add(column);
+            }
+        }
+        if (!doubted.isEmpty()) {
+            InstrumentNames names = state.names.instruments();
+            decide(
+                    into,
+                    kept,
+                    "%s had another %s, and now has that of %s"
+                            .formatted(names.name(from), String.join(" and ", doubted), names.name(into)));
+        }
+    }
+
+    private boolean isOpen(int id) {
+        return state.prices.oldClassTerms.hasOwnDoubt(id);
+    }
+
+    private void decide(int id, Row row, String detail) {
+        news = new TermsDoubt(state.names.instruments().name(id), detail, !detail.isEmpty() && bearsOnClass(id, row));
         take(news);
+    }
+
+    /** Any member can state the group and offset of its class, and leveraged funds move with the one that it is named for. */
+    private boolean bearsOnClass(int id, Row row) {
+        Predicate<String> isDoubted = column -> rows.has(row.doubtKey(column));
+        return Stream.of("group", "offset").anyMatch(isDoubted)
+                || (isDoubted.test("class") && !row.term("group").equals("null"))
+                || (Stream.of("move_down", "move_up", "leverage").anyMatch(isDoubted)
+                        && state.instruments.get(id).terms().namedClass(id) == id);
     }
 
     public Verdict take(TermsDoubt doubt) {
@@ -179,7 +245,10 @@ public final class ReplacedRates {
         if (doubt.detail().isEmpty()) {
             state.doubts.endOnInstrument(id, Cause.OLD_TERMS);
         } else {
-            state.doubts.raiseOnInstrument(id, Cause.OLD_TERMS, Phrase.value(doubt.detail()));
+            Phrase detail = Phrase.value(doubt.detail());
+            state.doubts.raiseOnInstrument(
+                    id, Cause.OLD_TERMS, doubt.bearsOnClass() ? Phrase.of(Wording.BEARS_ON_CLASS, detail) : detail);
+            state.prices.oldClassTerms.doubtChanged(id);
         }
         return Verdict.SAVED;
     }
@@ -200,7 +269,8 @@ public final class ReplacedRates {
             end.run();
             state.doubts.raise(id, StoredReason.of(Cause.OLD_TERMS).withDetail(Phrase.value(detail)));
         };
-        change(rowOf(old), rowOf(given), isWhole, new Doubt(isOpen, raise, end));
+        Row row = rowOf(given);
+        change(rowOf(old), row, isWhole, new Doubt(List.of(row.name), isOpen, raise, end));
     }
 
     boolean applies() {
@@ -217,7 +287,7 @@ public final class ReplacedRates {
         boolean isEdit = isWhole && old.price == given.price;
         long position = state.progress.position();
         for (String column : changed) {
-            if (followsThePrice(old, given, column)) {
+            if (column.equals(FEED) || followsThePrice(old, given, column)) {
                 continue;
             }
             RecentKeys changes = changesOf(column);
@@ -260,14 +330,14 @@ public final class ReplacedRates {
     /** A term is in doubt from a row that looks old until one that does not, or one that puts back what the first displaced. */
     private void judge(Row old, Row given, List<String> changed, boolean isWhole, Doubt doubt) {
         if (!doubt.isOpen) {
-            given.terms.keySet().forEach(column -> rows.remove(given.doubtKey(column)));
+            clearDoubts(given);
         }
         boolean endedAny = false;
         for (String column : changed) {
             long key = given.doubtKey(column);
             // To follow the price from a doubted row shows nothing, as the next old file does so too.
             boolean isExcused = !rows.has(key) && followsThePrice(old, given, column);
-            String sign = isWhole && !isExcused ? signOfAge(old, given, column) : null;
+            String sign = isWhole && !isExcused ? signOfAge(old, given, column, doubt.names) : null;
             if (sign == null || rows.timeNs(key) == given.fingerprint(column)) {
                 endedAny |= rows.remove(key);
             } else {
@@ -282,8 +352,15 @@ public final class ReplacedRates {
         }
     }
 
-    private @Nullable String signOfAge(Row old, Row given, String column) {
-        long replaced = replacedAt(old, given, column);
+    private void clearDoubts(Row row) {
+        row.terms.keySet().forEach(column -> rows.remove(row.doubtKey(column)));
+    }
+
+    private @Nullable String signOfAge(Row old, Row given, String column, List<String> names) {
+        long replaced = names.stream()
+                .mapToLong(name -> replacedAt(old, given.named(name), column))
+                .max()
+                .orElseThrow();
         if (replaced != RecentKeys.ABSENT) {
             return "replaced at position " + replaced;
         }
@@ -352,8 +429,22 @@ public final class ReplacedRates {
         return new Row("account " + account.account(), 0, terms, false);
     }
 
-    /** It leaves out a contract's size and strike, which have checks of their own, and its feed, which flags if it is wrong. */
-    private static Map<String, String> termsOf(Instrument instrument) {
+    private Row rowOf(int id) {
+        Instrument terms = state.instruments.given(id);
+        return new Row(firstName(id), terms.price(), termsOf(terms), false);
+    }
+
+    private String firstName(int id) {
+        return state.names.instruments().spellings().name(id);
+    }
+
+    private @Nullable String firstName(@Nullable String name) {
+        int id = name == null ? Names.UNKNOWN : state.names.instruments().id(name);
+        return id == Names.UNKNOWN ? name : firstName(id);
+    }
+
+    /** It leaves out a contract's size and strike, which have checks of their own. */
+    private Map<String, String> termsOf(Instrument instrument) {
         Rates rates = instrument.rates();
         RiskTerms risk = instrument.risk();
         Map<String, String> terms = new LinkedHashMap<>();
@@ -368,7 +459,7 @@ public final class ReplacedRates {
         terms.put("contract_margin", String.valueOf(instrument.contractMargin()));
         terms.put(LIQUID_QUANTITY, String.valueOf(instrument.liquidQuantity()));
         terms.put("expiry", String.valueOf(instrument.expiry()));
-        terms.put("class", String.valueOf(risk.riskClass()));
+        terms.put("class", String.valueOf(firstName(risk.riskClass())));
         terms.put("group", String.valueOf(risk.group()));
         terms.put("offset", String.valueOf(risk.offset()));
         terms.put("spread_margin", String.valueOf(risk.spreadMargin()));
@@ -376,6 +467,7 @@ public final class ReplacedRates {
         terms.put("interest_rate", String.valueOf(risk.interestRate()));
         terms.put("yield", String.valueOf(risk.dividendYield()));
         terms.put("settles", String.valueOf(risk.settles()));
+        terms.put(FEED, instrument.feed());
         return terms;
     }
 }

@@ -52,10 +52,7 @@ public final class UnclearGroups {
     }
 
     private void review(int riskClass) {
-        List<Integer> members = Stream.concat(Stream.of(riskClass), state.instruments.naming(riskClass).stream())
-                .filter(id -> state.instruments.isListed(id) && terms(id).namedClass(id) == riskClass)
-                .distinct()
-                .toList();
+        List<Integer> members = state.instruments.membersOf(riskClass);
         List<String> groups =
                 members.stream().flatMap(this::groupOf).distinct().sorted().toList();
         boolean isClear = groups.size() < 2

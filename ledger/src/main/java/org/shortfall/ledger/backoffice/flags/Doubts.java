@@ -177,6 +177,8 @@ public final class Doubts {
         }
         if (cause == Reason.Cause.DISPUTED_ACTION) {
             state.disputes.ended(instrument);
+        } else if (wasOpen && cause == Reason.Cause.OLD_TERMS) {
+            state.prices.oldClassTerms.doubtChanged(instrument);
         }
         return wasOpen;
     }

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.backoffice.definitions.OldClassTerms;
 import org.shortfall.ledger.backoffice.definitions.OpenedPremiums;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
 import org.shortfall.ledger.backoffice.definitions.UnclearGroups;
@@ -44,6 +45,7 @@ public final class PriceDoubts {
     public final RedefinedHoldings redefinedHoldings;
     public final UndefinedClasses classes;
     public final UnclearGroups groups;
+    public final OldClassTerms oldClassTerms;
     public final OpenedPremiums premiums;
     private final UnsettledExpiries expiries;
     private final Sections state;
@@ -65,6 +67,7 @@ public final class PriceDoubts {
         redefinedHoldings = new RedefinedHoldings(state);
         classes = new UndefinedClasses(state);
         groups = new UnclearGroups(state);
+        oldClassTerms = new OldClassTerms(state);
         premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
         state.instruments.onDefined(this::defined);
@@ -185,6 +188,7 @@ public final class PriceDoubts {
         quiet.review(id);
         classes.defined(old, id);
         groups.defined(old, id);
+        oldClassTerms.defined(old, id);
     }
 
     private void adjusted(Adjustment old, int id) {
