@@ -123,6 +123,10 @@ public final class CsvTable {
                         badRows.add(
                                 records.line(),
                                 "a quotation mark in it takes in the next lines, which look like rows: remove the mark, or the line breaks");
+                    } else if (HeaderSearch.isHeaderRecord(cells, header)) {
+                        badRows.add(
+                                records.line(),
+                                "it looks like a header record, as of a second file: remove it. If it is a row, give its figure a decimal place");
                     } else {
                         passOn(cells, records.line(), lots, consumer, badRows, totals);
                     }

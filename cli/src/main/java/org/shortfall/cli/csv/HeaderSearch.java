@@ -23,7 +23,8 @@ record HeaderSearch(Layout kind, Columns told) {
     private static final Pattern MAY_HOLD_A_DATE =
             Pattern.compile(".*(?:time|date|as_of|effective|expiry|sequence|exec_id|book)");
     private static final Pattern DATE = Pattern.compile(
-            "20[0-9]{2}-?[01][0-9]-?[0-3][0-9](?:[0-9]{6}|[T ].*)?|[0-9]{1,2}[./][0-9]{1,2}[./]20[0-9]{2}");
+            "20[0-9]{2}-?[01][0-9]-?[0-3][0-9](?:[0-9]{6}|[T ].*)?|[0-9]{1,2}[./][0-9]{1,2}[./]20[0-9]{2}"
+                    + "|[0-9]{1,2}[- ]?[A-Za-z]{3}[- ]?20[0-9]{2}|[0-9]{1,2}-[A-Za-z]{3}-[0-9]{2}");
 
     private record Candidate(char separator, int line, List<String> cells, long knownCells, List<Candidate> above) {}
 
@@ -89,7 +90,8 @@ record HeaderSearch(Layout kind, Columns told) {
                 .noneMatch(column -> cell.apply(column).isEmpty());
         if (isComplete
                 && filled > 1
-                && !isLabelled(row.cells, header)
+                && !row.cells.getFirst().endsWith(":")
+                && !isHeaderRecord(row.cells, header)
                 && header.columns().keySet().stream().map(cell).anyMatch(Trailer::isFigure)) {
             throw new InvalidInputException(
                     "line %d looks like a row, but is above the header in line %d: move it down, or remove it"
@@ -98,17 +100,17 @@ record HeaderSearch(Layout kind, Columns told) {
     }
 
     /** An account or a stock may be called HDR, so a header record must also have its date where no row would. */
-    private static boolean isLabelled(List<String> cells, Header header) {
+    static boolean isHeaderRecord(List<String> cells, Header header) {
+        if (!HEADER_RECORD.matcher(cells.getFirst()).matches()) {
+            return false;
+        }
         List<Integer> dated = header.columns().keySet().stream()
                 .filter(MAY_HOLD_A_DATE.asMatchPredicate())
                 .map(header.columns()::get)
                 .toList();
-        return cells.getFirst().endsWith(":")
-                || (HEADER_RECORD.matcher(cells.getFirst()).matches()
-                        && IntStream.range(1, cells.size())
-                                .filter(i -> i >= header.width()
-                                        || (header.columns().containsValue(i) && !dated.contains(i)))
-                                .anyMatch(i -> DATE.matcher(cells.get(i)).matches()));
+        return IntStream.range(1, cells.size())
+                .filter(i -> i >= header.width() || (header.columns().containsValue(i) && !dated.contains(i)))
+                .anyMatch(i -> DATE.matcher(cells.get(i)).matches());
     }
 
     private Header of(Candidate row) {

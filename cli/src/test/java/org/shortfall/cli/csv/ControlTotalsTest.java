@@ -46,7 +46,13 @@ class ControlTotalsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"HDR,20270107,001", "Header,2027-01-07,12,POS", "HDR,POS,1,,20270107", "Firm:,Kestrel,1234"})
+            strings = {
+                "HDR,20270107,001",
+                "Header,2027-01-07,12,POS",
+                "HDR,POS,1,,20270107",
+                "HDR,07-Jan-2027,001",
+                "Firm:,Kestrel,1234"
+            })
     void aHeaderRecordIsNoRow(String record) throws IOException {
         assertThat(check(POSITIONS, record + "\n" + ROWS + "TRAILER,2\n", 1).totals())
                 .hasToString("2 rows, with quantity adding up to 1200, as its trailer states");
@@ -57,6 +63,21 @@ class ControlTotalsTest {
     void whatMayBeARowIsNotTakenForAHeaderRecord(String above) {
         assertThatThrownBy(() -> check(POSITIONS, above + "\naccount,instrument,quantity,as_of\nA,X,1,2027-01-07\n", 1))
                 .hasMessageContaining("looks like a row");
+    }
+
+    @Test
+    void aHeaderRecordAmongTheRowsIsABadRow() throws IOException {
+        assertThat(check(
+                                POSITIONS,
+                                ROWS + "HDR,20270107,001\n"
+                                        + ROWS.lines().findFirst().orElseThrow(),
+                                1)
+                        .badRows()
+                        .describe()
+                        .toString())
+                .contains("looks like a header record");
+        assertThat(check(POSITIONS, ROWS + "HDR,X,100\n", 1).badRows().describe())
+                .isEmpty();
     }
 
     @Test
