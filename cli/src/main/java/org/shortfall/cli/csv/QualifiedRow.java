@@ -279,7 +279,8 @@ final class QualifiedRow implements Fields {
         BigDecimal multiplier = value.multiplier();
         Set<Kind> kinds =
                 row.header().describesContracts() ? new ContractColumns(row, directory).kinds() : Description.ANY;
-        String claims = ((kinds.size() == 1 ? Claims.of(kinds.iterator().next()) : "")
+        Kind kind = kinds.size() == 1 ? kinds.iterator().next() : value.isOfShares() ? Kind.STOCK : null;
+        String claims = ((kind == null ? "" : Claims.of(kind))
                         + (unchecked == null ? "" : " " + Claims.of(unchecked))
                         + (multiplier == null ? "" : " " + Claims.withMultiplier(multiplier)))
                 .strip();

@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -21,7 +20,6 @@ import org.shortfall.model.rows.RowKind;
 record StatedValue(QualifiedRow row) {
     private static final String VALUE = Qualifier.VALUE.column();
     private static final List<String> PRICES = List.of("price", Qualifier.MARK.column());
-    private static final Pattern IN_32NDS = Pattern.compile("[0-9][-'][0-9]");
     private static final BigDecimal TOLERANCE = new BigDecimal("0.01");
     private static final MathContext SHOWN = new MathContext(4);
 
@@ -37,14 +35,14 @@ record StatedValue(QualifiedRow row) {
             requireNoHiddenSale(signed.signum());
         }
         BigDecimal multiplier =
-                defined == null ? statedMultiplier() : defined.exactMultiplier().toBigDecimal();
+                defined == null ? knownMultiplier() : defined.exactMultiplier().toBigDecimal();
         if (multiplier == null || (defined == null && signed.signum() == 0)) {
             return;
         }
         BigDecimal stated = signed.abs();
         BigDecimal quantity = row.count("quantity").abs();
         BigDecimal units = quantity.multiply(multiplier);
-        List<BigDecimal> prices = defined == null ? pricesAsWritten() : prices();
+        List<BigDecimal> prices = defined == null ? pricesOfUndefined() : prices();
         // With no price in the row, only a bond's opening price is steady enough to show that a factor is missing.
         long bondPrice = defined != null && defined.kind() == Kind.BOND ? defined.price() : 0;
         BigDecimal shown = prices.isEmpty() ? Decimals.toBigDecimal(bondPrice) : prices.getFirst();
@@ -74,7 +72,8 @@ record StatedValue(QualifiedRow row) {
             return statedMultiplier();
         }
         BigDecimal stated = stated();
-        List<BigDecimal> prices = stated == null || stated.signum() == 0 ? List.of() : pricesAsWritten();
+        List<BigDecimal> prices =
+                stated == null || stated.signum() == 0 || isInPence() ? List.of() : pricesOfUndefined();
         // A position's own price may be its cost.
         BigDecimal units = prices.isEmpty()
                 ? BigDecimal.ZERO
@@ -86,6 +85,12 @@ record StatedValue(QualifiedRow row) {
                 ? BigDecimal.ONE
                 : Claims.roundings(stated.abs().divide(units, MathContext.DECIMAL64))
                         .getFirst();
+    }
+
+    /** A price in pence is converted only for a stock, so its value was checked as that of shares. */
+    boolean isOfShares() {
+        BigDecimal stated = stated();
+        return stated != null && stated.signum() != 0 && isInPence();
     }
 
     /** What one unit is worth. Null if the row has a price, or no value. */
@@ -106,22 +111,39 @@ record StatedValue(QualifiedRow row) {
         return row.row().states(column) && row.count(column).signum() != 0 ? row.count(column) : null;
     }
 
-    /** None if only a definition can say what they count: in 32nds, or in pence beside a value that may be in pounds. */
-    private List<BigDecimal> pricesAsWritten() {
+    /** That of an undefined instrument, beside {@link #pricesOfUndefined}. In pounds, a stock that is marked in pence has one of 1. */
+    private @Nullable BigDecimal knownMultiplier() {
+        BigDecimal stated = statedMultiplier();
+        return isInPence() && (stated == null || stated.compareTo(BigDecimal.ONE.movePointLeft(2)) == 0)
+                ? BigDecimal.ONE
+                : stated;
+    }
+
+    private boolean isInPence() {
+        return PRICES.stream().filter(row.row()::states).anyMatch(this::isInPence);
+    }
+
+    private boolean isInPence(String column) {
+        CurrencyMark mark = CurrencyMark.in(row.row().cell(column));
+        return Denomination.of(
+                        mark == null
+                                ? row.row().cell(Qualifier.CURRENCY.column())
+                                : mark.codes().getFirst())
+                .inHundredths();
+    }
+
+    /** As decimals, and in pounds if they are written in pence. */
+    private List<BigDecimal> pricesOfUndefined() {
         Row plain = row.row();
         List<BigDecimal> prices = new ArrayList<>();
         for (String column : PRICES.stream().filter(plain::states).toList()) {
             CurrencyMark mark = CurrencyMark.in(plain.cell(column));
             String number = mark == null ? plain.cell(column) : mark.number();
-            if (Denomination.of(
-                                    mark == null
-                                            ? plain.cell(Qualifier.CURRENCY.column())
-                                            : mark.codes().getFirst())
-                            .inHundredths()
-                    || IN_32NDS.matcher(number).find()) {
-                return List.of();
-            }
-            prices.add(plain.numbers().decimal(column, number).abs());
+            BigDecimal ticks = ThirtySeconds.readRoughly(column, number, row.kind());
+            BigDecimal price = ticks != null
+                    ? ticks
+                    : plain.numbers().decimal(column, number).abs();
+            prices.add(isInPence(column) ? price.movePointLeft(2) : price);
         }
         return prices;
     }

@@ -55,6 +55,13 @@ final class ThirtySeconds {
                 .add(new BigDecimal(parts.group("points")));
     }
 
+    /** The same for an undefined instrument, to within an eighth of a 32nd: only its kind says how to read a third digit. */
+    static @Nullable BigDecimal readRoughly(String column, String text, @Nullable Kind kind) {
+        // Only an exchange writes an 8, and only a dealer a 4.
+        Kind likely = text.endsWith("8") ? Kind.FUTURE : Kind.BOND;
+        return read(column, text, kind == null ? likely : kind, null);
+    }
+
     /** Whether the points, so many times over, are within tenfold of the instrument's price. */
     private static boolean isNear(int times, Matcher parts, @Nullable Instrument defined) {
         long read = times * Long.parseLong(parts.group("points")) * Decimals.ONE;

@@ -522,6 +522,50 @@ class UnclearFilesTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            100000,99-16,99500,USD   | BOND   | 0.01 | true
+            100,99-16,99500,USD      | BOND   | 0.01 | false
+            100,99-166,99520,USD     | BOND   | 0.01 | false
+            2,111-088,222550,USD     | FUTURE | 1000 | true
+            2,111'08.5,222530,USD    | FUTURE | 2000 | false
+            2,1'250.50,2501,CHF      | STOCK  | 1    | true
+            2,1'250.50,250100,CHF    | STOCK  | 1    | false
+            2,7250,145,GBX           | STOCK  | 0.01 | true
+            2,7250,14500,GBX         | STOCK  | 1    | true
+            2,7250p,145,GBP          | STOCK  | 1    | true
+            2,7250,145,GBX           | FUTURE | 10   | false
+            """)
+    void soDoesOneThatIsMarkedIn32ndsOrPence(String cells, Kind kind, String multiplier, boolean isMet) {
+        String text = "account,instrument,quantity,Mark Price,Market Value,Currency~A,NEW," + cells;
+        FileCheck check = FileCheck.of(file(RowKind.POSITIONS, text), DEFINED, _ -> {});
+        Instrument defined = new Instrument("NEW", kind, 99 * ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, "USD", "main")
+                .withMultiplier(Multiplier.parse(multiplier));
+
+        assertThat(check.badRows().describe()).isEmpty();
+        assertThat(check.statedTerms().stream()
+                        .allMatch(claim -> Claims.metBy(defined).anyMatch(claim.terms()::equals)))
+                .isEqualTo(isMet);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            2,7250,145000,GBX,        | a factor of 1000 would fit
+            2,7250p,58,GBP,           | a factor of 0.4 would fit
+            2,7250,58,GBX,0.01        | a factor of 0.4 would fit
+            2,7250,145,GBX,0.01       | 2 NEW
+            2,7250,145,GBX,1          | 2 NEW
+            2,7250,0,GBX,             | 2 NEW
+            1000,99-16,398,USD,0.01   | a factor of 0.4 would fit
+            1000,99-16,995,USD,0.01   | 1000 NEW
+            2,111'085,222530,USD,     | may be in 32nds, or thousands
+            2,111'085,0,USD,          | 2 NEW
+            """)
+    void andIsRefusedAtOnceIfNoDefinitionCouldFitItsValue(String cells, String expected) {
+        String text = "account,instrument,quantity,Mark Price,Market Value,Currency,Multiplier~A,NEW," + cells;
+        assertThat(read(RowKind.POSITIONS, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"OAK, 10 ELM 7 OAK", "ELM, but other content"})
     void legsOnOneSideMayShareTheirSummarysExecId(String second, String expected) {
         String text = EXECUTION + "~v,2027-01-05,S1,A,buy,ELM,10,50~v,2027-01-05,S1,A,buy," + second + ",7,50";
