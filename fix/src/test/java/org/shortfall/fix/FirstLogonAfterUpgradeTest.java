@@ -9,26 +9,36 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Input;
 import org.shortfall.model.Method;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.Side;
+import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Timed;
 
 /** Under version 4 node a1 has had a venue's reports 1 to 3. After the upgrade the venue logs on at b1, which has no file of them. */
 class FirstLogonAfterUpgradeTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
+    private static final LocalDate DAY = LocalDate.of(2027, 1, 5);
     private static final String ACCOUNT = ACCOUNTS.getFirst();
 
     private final Timeline time = new Timeline(1);
@@ -55,7 +65,7 @@ class FirstLogonAfterUpgradeTest {
                 .formatted(execId, ACCOUNT, ModelTrades.TIME.format(time.now()));
         venue.send(new ModelTrades.Report("8", fields), false);
         if (isBooked) {
-            ExecutionId id = new ExecutionId("venue", LocalDate.of(2027, 1, 5), execId, ACCOUNT, Side.BUY);
+            ExecutionId id = new ExecutionId("venue", DAY, execId, ACCOUNT, Side.BUY);
             shard.save(new Execution(id, "", "ELM", Quantity.of(1), 50 * Decimals.ONE, time.nowNs()));
         }
         time.pass(A_WHILE);
@@ -102,6 +112,17 @@ class FirstLogonAfterUpgradeTest {
     }
 
     @Test
+    void norAreHeartbeatsBeforeTheFirstReportALossAfterALogout() {
+        for (int i = 0; i < 5; i++) {
+            venue.send(new ModelTrades.Report("0", ""), false);
+        }
+        // No venue keeps its heartbeats.
+        venue.loseStore();
+        receive(true, true);
+        assertThat(reasonsAfterLogon()).isEmpty();
+    }
+
+    @Test
     void aVenueThatHasLostItsStoreIsALoss() {
         receive(true, false);
         trade(false);
@@ -128,14 +149,74 @@ class FirstLogonAfterUpgradeTest {
         assertThat(reasonsAfterLogon()).isNotEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A report of a session's last 5 s before the upgrade passes for one that was never received",
-            withExceptions = AssertionError.class)
-    void aReportOfTheSessionsLastSecondsMayHaveBeenBookedByHandToo() {
+    @ParameterizedTest
+    @CsvSource({"BUY, 2027-01-05", "BUY,", ", 2027-01-05", ","})
+    void aReportOfTheSessionsLastSecondsMayHaveBeenBookedByHandToo(@Nullable Side side, @Nullable LocalDate date) {
         trade(true);
         time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
         trade(false);
+        dismiss(reject("E2", side, date));
+        assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
+    }
+
+    @Test
+    void butNotIfItWasNeverDismissed() {
+        trade(true);
+        time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
+        trade(false);
+        reject("E2", Side.BUY, DAY);
+        assertThat(reasonsAfterLogon()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soMayABustWhateverBringsIt(boolean isDismissed) {
+        trade(true);
+        long position = reject("B", null, DAY);
+        if (isDismissed) {
+            dismiss(position);
+        }
+        shard.upgrade();
+        shard.save(new ExecutionBust(new ExecutionId("venue", DAY, "B", ACCOUNT, Side.BUY), "E1"));
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(isDismissed);
+    }
+
+    @Test
+    void aLaterDayMayUseADismissedExecIdAgain() {
+        trade(true);
+        dismiss(reject("E2", null, null));
+        dismiss(reject("B", null, null));
+        shard.upgrade();
+        ExecutionId id = new ExecutionId("venue", DAY.plusDays(7), "E2", ACCOUNT, Side.BUY);
+        long laterNs = time.nowNs() + Duration.ofDays(7).toNanos();
+        List<Input> reports = List.of(
+                new Execution(id, "", "ELM", Quantity.of(1), 50 * Decimals.ONE, laterNs),
+                new ExecutionBust(id.withExecId("B"), "E2"));
+        assertThat(shard.apply(new Timed(laterNs, new Records(-1, reports))).outcomes())
+                .containsOnly(Outcome.SAVED);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard that had no execution keeps no time of its upgrade, and so checks no report",
+            withExceptions = AssertionError.class)
+    void soMayAShardsOnlyReport() {
+        trade(false);
+        dismiss(reject("E1", Side.BUY, DAY));
+        tell(SessionReport.State.CAUGHT_UP, 2);
         assertThat(reasonsAfterLogon()).isNotEmpty();
+    }
+
+    private long reject(String execId, @Nullable Side side, @Nullable LocalDate date) {
+        return shard.save(new UnbookedReport("venue", date, execId, ACCOUNT, side, "", "it can't be read"))
+                .tag()
+                .position();
+    }
+
+    private void dismiss(long position) {
+        assertThat(shard.save(new Dismissal(ACCOUNT, position, "ann", "booked by hand"))
+                        .outcomes())
+                .containsExactly(Outcome.SAVED);
     }
 }

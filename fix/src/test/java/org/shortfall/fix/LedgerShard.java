@@ -115,7 +115,7 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
         return apply(new Timed(time.nowNs(), body));
     }
 
-    private Applied apply(Body body) {
+    Applied apply(Body body) {
         return await(done -> ledger.apply(ByteBuffer.wrap(body.encode()), false, done));
     }
 

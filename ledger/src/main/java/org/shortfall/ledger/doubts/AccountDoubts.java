@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
@@ -125,6 +126,18 @@ public final class AccountDoubts implements Section {
         return leastKeys(account, cause, input).stream()
                 .anyMatch(least -> Stream.of(open.ceilingKey(least), closed.ceiling(least))
                         .anyMatch(key -> key != null && key.isAbout(least)));
+    }
+
+    /** Whether one with this cause and any of these inputs is closed for good. They are made only if the account has such a cause. */
+    public boolean hasClosed(int account, Reason.Cause cause, Supplier<Stream<Phrase>> inputs) {
+        Key first = closed.ceiling(new Key(account, StoredReason.of(cause)));
+        return first != null
+                && first.account == account
+                && first.reason.cause() == cause
+                && inputs.get()
+                        .flatMap(input -> leastKeys(account, cause, input).stream())
+                        .anyMatch(least ->
+                                Stream.ofNullable(closed.ceiling(least)).anyMatch(least::isAbout));
     }
 
     public boolean raise(int account, StoredReason reason, long position, @Nullable Awaited awaited, Version version) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.Gaps;
+import org.shortfall.ledger.backoffice.flags.RejectedBefore;
 import org.shortfall.ledger.backoffice.flags.Strays;
 import org.shortfall.ledger.backoffice.flags.Unbooked;
 import org.shortfall.ledger.core.TagCounter;
@@ -70,6 +71,7 @@ public final class Reports {
     private final StatedFigures stated;
     private final Doubts doubts;
     private final Unbooked unbooked;
+    private final RejectedBefore rejectedBefore;
     private final Strays strays;
     private final OtherSources otherSources;
     private final FillTraces traces;
@@ -88,6 +90,7 @@ public final class Reports {
         versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
         versions.onActivation(RuleChange.FEES_WITH_THEIR_FILL, () -> kept.startCharging(state.postings.presentNs()));
         unbooked = new Unbooked(state);
+        rejectedBefore = new RejectedBefore(state);
         strays = state.strays;
         traces = state.traces;
         awaiting = new Notes<>(kept, "unpaired ", Awaiting.class);
@@ -136,6 +139,7 @@ public final class Reports {
         kept.put(id, Kept.Root.of(execution));
         kept.noteIfLate(id, bookings.fingerprint(execution));
         bookings.charges.noteNew(execution);
+        rejectedBefore.check(execution);
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         afterNamed(id);
         if (id.execId().startsWith(OrderFill.LEGS)) {
@@ -305,6 +309,7 @@ public final class Reports {
         Verdict verdict = amendments.take(progress.position(), amendment, content);
         if (verdict.outcome() == Outcome.SAVED && id instanceof ExecutionId text) {
             kept.noteIfLate(text, content);
+            rejectedBefore.checkAmendment(text);
             strays.afterSaved(text);
         } else if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
             identities.save(

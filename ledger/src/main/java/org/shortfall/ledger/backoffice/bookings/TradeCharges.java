@@ -103,7 +103,6 @@ final class TradeCharges {
     void noteNew(Execution trade) {
         own.noteNew(trade);
         ofSummaries.noteNew(trade);
-        state.sessions.doubtIfRejectedBefore(trade);
     }
 
     void booked(Trade trade, boolean isLate) {

@@ -5,13 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.shortfall.ledger.core.Verdict;
-import org.shortfall.ledger.doubts.StoredReason;
-import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.model.Execution;
-import org.shortfall.model.Reason;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.ByteReader;
@@ -39,24 +35,12 @@ public final class Sessions implements Section {
         return verdict;
     }
 
-    /**
-     * Follows an execution's first sight. A session's first Logon after the upgrade may ask for the whole day again, and version 4 kept no
-     * trace of a rejected report that was dismissed.
-     */
-    public void doubtIfRejectedBefore(Execution execution) {
-        if (execution.timeNs() < state.reports.upgradedNs()
-                && execution.exactQuantity().signum() != 0
-                && state.leases
-                        .thatMayHaveHad(execution.id().source(), execution.timeNs())
-                        .map(sessions::get)
-                        .anyMatch(session -> session != null && session.isReadAnew())) {
-            state.doubts.raise(
-                    state.names.accounts().id(execution.account()),
-                    StoredReason.of(Reason.Cause.BOOKED_TWICE)
-                            .withInput(execution.id())
-                            .withInstrument(execution.instrument())
-                            .withDetail(Wording.NEW_FROM_BEFORE_UPGRADE));
-        }
+    /** Whether a first Logon after the upgrade has asked again for a time whose reports version 4 had received. */
+    boolean isReadAnew(String source, long timeNs) {
+        return state.leases
+                .thatMayHaveHad(source, timeNs)
+                .map(sessions::get)
+                .anyMatch(session -> session != null && session.isReadAnew());
     }
 
     public void afterEpoch(long nowNs) {

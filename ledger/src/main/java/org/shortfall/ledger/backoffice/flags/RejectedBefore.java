@@ -1,0 +1,60 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Reason;
+
+/**
+ * Flags a new report that may have been rejected before version 5, and booked by hand. A dismissal then kept no identity. Its closed doubt
+ * is remembered, but only among the latest, and under the names that an older release read.
+ */
+public record RejectedBefore(Sections state) {
+    /** Follows an execution's first sight, before that closes any doubt. */
+    public void check(Execution execution) {
+        long timeNs = execution.timeNs();
+        if (mayBeFromBefore(timeNs)
+                && execution.exactQuantity().signum() != 0
+                && (wasDismissed(execution.id())
+                        || (timeNs < state.reports.upgradedNs()
+                                && state.sessions.isReadAnew(execution.id().source(), timeNs)))) {
+            doubt(execution.id(), execution.instrument());
+        }
+    }
+
+    /** The same for a bust or correction, of which only the trade date is known. */
+    public void checkAmendment(ExecutionId id) {
+        long earliestNs = TimeUnit.DAYS.toNanos(id.tradeDate().toEpochDay() - ExecutionId.MOST_DAYS_AHEAD);
+        if (mayBeFromBefore(earliestNs) && wasDismissed(id)) {
+            doubt(id, "");
+        }
+    }
+
+    private boolean mayBeFromBefore(long timeNs) {
+        return state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs();
+    }
+
+    /** A rejected report's side or date may not have been read. */
+    private boolean wasDismissed(ExecutionId id) {
+        return state.doubts.onAccounts.hasClosed(
+                state.names.accounts().id(id.account()),
+                Reason.Cause.REJECTED_REPORT,
+                () -> Stream.of(id.side(), null)
+                        .flatMap(side -> Stream.of(id.tradeDate(), null)
+                                .map(date -> Phrase.ofExecution(id.source(), id.execId(), side, date))));
+    }
+
+    private void doubt(ExecutionId id, String instrument) {
+        state.doubts.raise(
+                state.names.accounts().id(id.account()),
+                StoredReason.of(Reason.Cause.BOOKED_TWICE)
+                        .withInput(id)
+                        .withInstrument(instrument)
+                        .withDetail(Wording.NEW_FROM_BEFORE_UPGRADE));
+    }
+}
