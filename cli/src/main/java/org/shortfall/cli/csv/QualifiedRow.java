@@ -1,11 +1,13 @@
 package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
@@ -268,8 +271,7 @@ final class QualifiedRow implements Fields {
                         Long.toString(fill.sequence()),
                         fill.account(),
                         fill.exactQuantity());
-            case OpeningPosition held ->
-                idOf("opening", nowNs(), held.instrument(), held.account(), held.exactQuantity());
+            case OpeningPosition held -> idOf("opening", nowNs(), nameOf(held), held.account(), held.exactQuantity());
             default -> null;
         };
         if (id == null) {
@@ -295,6 +297,14 @@ final class QualifiedRow implements Fields {
             stated.add(new StatedTerms(other, name(INSTRUMENT), Claims.worth(unit)));
         }
         return stated;
+    }
+
+    /** Claims of one name end together, so each book's has its own. */
+    private static String nameOf(OpeningPosition held) {
+        String name = held.book().isEmpty() ? held.instrument() : held.instrument() + " in " + held.book();
+        return name.length() <= Limits.MAX_NAME_LENGTH
+                ? name
+                : UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     private boolean statesTermsOfUndefined() {

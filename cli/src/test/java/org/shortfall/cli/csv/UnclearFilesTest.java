@@ -29,6 +29,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
@@ -570,6 +571,16 @@ class UnclearFilesTest {
     void legsOnOneSideMayShareTheirSummarysExecId(String second, String expected) {
         String text = EXECUTION + "~v,2027-01-05,S1,A,buy,ELM,10,50~v,2027-01-05,S1,A,buy," + second + ",7,50";
         assertThat(read(RowKind.EXECUTIONS, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
+    @Test
+    void eachBookOfAPositionThatWaitsHasItsOwnClaim() {
+        String text = "account,book,instrument,quantity,Market Value~A,,NEW,100,99000~A,x,NEW,1000,990~A,"
+                + "y".repeat(Limits.MAX_NAME_LENGTH) + ",NEW,10,99";
+        assertThat(FileCheck.of(file(RowKind.POSITIONS, text), DEFINED, _ -> {}).statedTerms())
+                .extracting(StatedTerms::id)
+                .hasSize(3)
+                .doesNotHaveDuplicates();
     }
 
     @Test
