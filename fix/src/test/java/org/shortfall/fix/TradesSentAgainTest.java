@@ -181,6 +181,16 @@ class TradesSentAgainTest {
         assertHolds(false, "ACME 20", "BETA -20");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoLegsOnOneSideUnderOneExecIdFlagTheirAccountIfTheSecondHasCharges(boolean hasCharges) {
+        String leg = "17=S|442=2" + (hasCharges ? "|12=20" : "");
+        book(summary("17=S", PRICED.replace("624=2", "624=1")), report(leg), report(leg));
+        assertHolds(false, "ACME 10", "BETA 10");
+        book(report(leg + "|55=BETA|31=20"));
+        assertHolds(hasCharges, "ACME 10", "BETA 10");
+    }
+
     @Test
     void legsMayHaveTheirSummarysOwnExecId() {
         book(summary("17=S", UNPRICED), report("17=S|442=2"), sale("17=S|442=2"));

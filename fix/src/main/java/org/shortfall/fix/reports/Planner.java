@@ -284,23 +284,34 @@ final class Planner {
         };
         extras.details(charged, notice).forEach(details -> addNote(details, plan));
         if (notice instanceof Notice.Traded traded) {
-            spreads.of(charged.account())
-                    .orderOf(charged, traded.order())
-                    .ifPresent(order -> unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan)));
+            spreads.of(charged.account()).orderOf(charged, traded.order()).ifPresent(order -> {
+                unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan));
+                if (step.reports().isEmpty()
+                        && !extras.charges().isEmpty()
+                        && order.hasNamesakeOf(traded.execution())) {
+                    plan.notes.add(aboutCharges(
+                            charged, "two legs have this ExecID and side, so the charges of one may be missing"));
+                }
+            });
         }
         if (extras.flaw().isEmpty()) {
             return plan;
         }
         String cause = "the trade is booked without its charges: " + extras.flaw();
-        plan.notes.add(new UnbookedReport(
-                charged.source(),
-                charged.tradeDate(),
-                "",
-                charged.account(),
-                charged.side(),
-                "",
-                charged.execId() + ": " + cause));
+        plan.notes.add(aboutCharges(charged, cause));
         return plan.refused(cause);
+    }
+
+    /** It has no ExecID, as a shard passes over a doubt about an identity that is booked. */
+    private static UnbookedReport aboutCharges(ExecutionId trade, String cause) {
+        return new UnbookedReport(
+                trade.source(),
+                trade.tradeDate(),
+                "",
+                trade.account(),
+                trade.side(),
+                "",
+                trade.execId() + ": " + cause);
     }
 
     private void addNote(Input note, Plan plan) {

@@ -78,6 +78,12 @@ final class SpreadOrder {
         }
     }
 
+    /** Whether a leg in another instrument has been reported under this one's identity. */
+    boolean hasNamesakeOf(Execution leg) {
+        Execution first = reported.get(leg.id());
+        return first != null && !first.instrument().equals(leg.instrument());
+    }
+
     boolean has(FillTrace trace) {
         return (trace.form() == FillTrace.Form.SUMMARY ? summaries : reported).containsKey(trace.id());
     }
