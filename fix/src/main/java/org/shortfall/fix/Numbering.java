@@ -247,6 +247,10 @@ final class Numbering {
         if (unreadable.count(number)) {
             giveUp(number);
             unreadable.giveUpAsTooLong(number, recovery.landmarkGone);
+            // The bookmark would else stay before the numbering's first report, and this one would be missing again.
+            if (!landmark.isKnown() && latest.isKnown()) {
+                decideOnSame();
+            }
         }
     }
 

@@ -371,6 +371,17 @@ class NumberingTest {
     }
 
     @Test
+    void norDoesOneJustBehindTheNumberingsFirstReport() {
+        logOn();
+        make(true);
+        int tooLong = make(false);
+        make(true);
+        reconnectUntilCaughtUp(tooLong);
+        assertThat(losses).containsExactly("message 3 came garbled or too long 3 times");
+        assertThat(booked).containsExactly(1L, 2L);
+    }
+
+    @Test
     void anotherNodeGivesItUpInItsTurn() {
         giveUpMessage4();
         unreadable = new Unreadable();
