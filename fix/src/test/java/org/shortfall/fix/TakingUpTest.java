@@ -41,6 +41,19 @@ class TakingUpTest {
     }
 
     @Test
+    void aCopyThatReturnsGoesOnFromItsOwnConnectionUnlessThatWasTakenUp() {
+        Earlier own = new Earlier(1, true, false, new Bookmark(15, 15, new Landmark(14, 7), false), List.of());
+        Bookmark further = new Bookmark(55, 55, new Landmark(54, 8), false);
+        Earlier otherCopy = new Earlier(2, false, false, further, List.of());
+        Earlier successor = new Earlier(2, false, false, further, List.of(1L));
+
+        assertThat(new Forerunners(List.of(own, otherCopy), 60, false).start().next())
+                .isEqualTo(15);
+        assertThat(new Forerunners(List.of(own, successor), 60, false).start().next())
+                .isEqualTo(55);
+    }
+
+    @Test
     void aConnectionWithNoReportIsNotTakenUpAcrossANewNumbering() {
         Bookmark noReport = new Bookmark(3, 3, Landmark.NONE, false);
         Forerunners next = new Forerunners(
