@@ -7,6 +7,7 @@
   Version 4 did remember each closed doubt, with the report's ExecID. So a new trade, bust or correction from before the upgrade is flagged too if its account has such a doubt, whatever brings it.
 - **Test:** `FirstLogonAfterUpgradeTest.aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand`. `whatWasTradedMeanwhileIsBookedWithNoFlag` shows what stays quiet. `aReportOfTheSessionsLastSecondsMayHaveBeenBookedByHandToo` and `soMayABustWhateverBringsIt` failed without the look at closed doubts.
 - **Wrong guess:** That version 4 kept no trace of a dismissal. The first fix so went by time alone, and missed a session's last 5 s, busts, corrections and a node with an old file.
+  The look at closed doubts at first took only the report's own account. A run with the real 0.4.0 showed that this very doubt has none: `soMayOneWhoseAccountWasNotRead`.
 - **Tried and dropped:** Flagging at any node. `UpgradeIT` failed, as a late report of an old trade at the same node was flagged.
 - **Cost:** Version 4 kept no time of a Logout, so after one the time of the upgrade counts, and trades from between the two are flagged though they are right.
 - **Left:** A shard that had no execution at the upgrade keeps no time of it, and checks nothing: `soMayAShardsOnlyReport` is expected to fail. Only the rule by time finds a trade that this release reads under another name or account, or whose doubt is not among the last 100,000 closed. Nothing finds such a bust or correction.

@@ -46,7 +46,7 @@ record Bookmark(
                 saved.unprovenSkip());
     }
 
-    SessionBookmark toJournaled(int skippedBefore) {
+    SessionBookmark toJournaled(int skippedBefore, long firstSentNs) {
         return new SessionBookmark(
                 firstMissing,
                 next,
@@ -57,7 +57,8 @@ record Bookmark(
                 resendsReports,
                 unprovenSkip,
                 landmark.trade(),
-                skippedBefore);
+                skippedBefore,
+                firstSentNs);
     }
 
     /** The same, but not past this message. */

@@ -53,7 +53,7 @@ final class Handshake {
     private long heldCharacters;
 
     Handshake(FixConnection from, Runnable proceed, boolean isBlind, Reporter reporter, Scheduler scheduler) {
-        start = isBlind ? Bookmark.NEW.toJournaled(1) : SessionBookmark.START;
+        start = isBlind ? Bookmark.NEW.toJournaled(1, 0) : SessionBookmark.START;
         this.scheduler = scheduler;
         cameNs = scheduler.monotonicNs();
         this.from = from;

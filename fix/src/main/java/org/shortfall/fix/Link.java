@@ -75,6 +75,9 @@ final class Link {
     /** The lowest number of a report or of its Logon, or zero unless it is {@linkplain Forerunners#isBlind blind}. */
     private int firstShown;
 
+    /** When that report was first sent, or zero. */
+    private long firstSentNs;
+
     private long passedNs;
     private long wholeNs;
     private OptionalLong provedNs = OptionalLong.empty();
@@ -157,7 +160,10 @@ final class Link {
             if (isResent && mark.isKnown()) {
                 forerunners.onResent(mark);
             }
-            firstShown = mark.isKnown() ? Math.min(firstShown, mark.number()) : firstShown;
+            if (mark.isKnown() && mark.number() < firstShown) {
+                firstShown = mark.number();
+                firstSentNs = message.firstSentNs();
+            }
             if (numbering.onApplication(mark)) {
                 early.add(message);
             }
@@ -308,7 +314,9 @@ final class Link {
                 connection,
                 serial,
                 state,
-                bookmark.toJournaled(Math.min(firstShown, bookmark.firstMissing())),
+                firstShown < bookmark.firstMissing()
+                        ? bookmark.toJournaled(firstShown, firstSentNs)
+                        : bookmark.toJournaled(bookmark.firstMissing(), 0),
                 forerunners.continued(),
                 nowNs(),
                 pulse.heardNs(),

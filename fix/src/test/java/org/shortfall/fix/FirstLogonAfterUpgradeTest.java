@@ -123,6 +123,17 @@ class FirstLogonAfterUpgradeTest {
     }
 
     @Test
+    void aNewNumberingThatHasPassedTheOldIsALoss() {
+        receive(true, false);
+        trade(false);
+        venue.renumber();
+        for (int i = 0; i < 5; i++) {
+            trade(false);
+        }
+        assertThat(reasonsAfterLogon()).singleElement().asString().contains("reset-V");
+    }
+
+    @Test
     void aVenueThatHasLostItsStoreIsALoss() {
         receive(true, false);
         trade(false);
@@ -156,6 +167,18 @@ class FirstLogonAfterUpgradeTest {
         time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
         trade(false);
         dismiss(reject("E2", side, date));
+        assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
+    }
+
+    @Test
+    void soMayOneWhoseAccountWasNotRead() {
+        trade(true);
+        time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
+        trade(false);
+        long position = shard.save(new UnbookedReport("venue", DAY, "E2", "", Side.BUY, "ELM", "account is empty"))
+                .tag()
+                .position();
+        shard.save(new Dismissal("", position, "ann", "booked by hand"));
         assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
     }
 

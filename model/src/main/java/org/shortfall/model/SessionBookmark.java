@@ -16,6 +16,7 @@ import java.util.List;
  * @param trade a hash of what names the last report's trade, or zero if that is not known
  * @param skippedBefore the connection had no saved report to check the numbering by, and no report was resent under any number
  *     before this one; otherwise zero
+ * @param firstSentNs when the report under that number was first sent, by the counterparty's clock, or zero if that is not known
  */
 public record SessionBookmark(
         int firstMissing,
@@ -27,7 +28,8 @@ public record SessionBookmark(
         boolean resendsReports,
         int unprovenSkip,
         int trade,
-        int skippedBefore) {
+        int skippedBefore,
+        long firstSentNs) {
     public static final int MOST_DROPPED_RUNS = 32;
     public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
 
@@ -39,7 +41,7 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0);
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0);
     }
 
     public SessionBookmark {

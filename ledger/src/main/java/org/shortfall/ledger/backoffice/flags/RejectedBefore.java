@@ -39,10 +39,14 @@ public record RejectedBefore(Sections state) {
         return state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs();
     }
 
-    /** A rejected report's side or date may not have been read. */
+    /** A rejected report's account, side or date may not have been read. */
     private boolean wasDismissed(ExecutionId id) {
+        return wasDismissed(id, id.account()) || wasDismissed(id, "");
+    }
+
+    private boolean wasDismissed(ExecutionId id, String account) {
         return state.doubts.onAccounts.hasClosed(
-                state.names.accounts().id(id.account()),
+                state.names.accounts().id(account),
                 Reason.Cause.REJECTED_REPORT,
                 () -> Stream.of(id.side(), null)
                         .flatMap(side -> Stream.of(id.tradeDate(), null)

@@ -169,7 +169,11 @@ public final class SessionLeases implements Section {
         }
         // Only the node that had the session can check that the counterparty still has its last report.
         long reached = session.nextNumbers.getOrDefault(report.node(), 0L);
-        if (reached > 0 && report.bookmark().skippedBefore() > reached) {
+        int firstShown = report.bookmark().skippedBefore();
+        long firstSentNs = report.bookmark().firstSentNs();
+        // A number that had come by the last renewal was sent before it, unless it is of a new numbering.
+        boolean isRenumbered = firstShown < reached && firstSentNs != 0 && firstSentNs > session.vouchedNs();
+        if (reached > 0 && (firstShown > reached || isRenumbered)) {
             long sinceNs = Math.min(session.vouchedNs(), state.calendar.nowNs());
             gaps.open(
                     session.source,
