@@ -52,7 +52,7 @@ final class Forerunners {
     private final List<Earlier> earlier;
     private final int logonNumber;
 
-    /** The one that was cut here, or else whose numbers had come nearest to the Logon's. Null if the Logon begins a new numbering. */
+    /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new numbering. */
     private final @Nullable Earlier basis;
 
     private final SequencedSet<Long> continued = new LinkedHashSet<>();
@@ -67,12 +67,9 @@ final class Forerunners {
     Forerunners(List<Earlier> earlier, int logonNumber, boolean reset) {
         this.earlier = earlier;
         this.logonNumber = reset ? 1 : logonNumber;
-        List<Earlier> possible = earlier.reversed().stream()
+        basis = earlier.reversed().stream()
                 .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber && !hasGoneFurther(each))
                 .filter(each -> !each.isOpening() && !isOver(each))
-                .toList();
-        basis = possible.stream()
-                .filter(each -> !mayBeAnotherCopy(each) || possible.stream().noneMatch(this::wasCutHere))
                 .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
         if (basis == null || basis.bookmark.next() == 1) {
@@ -80,18 +77,6 @@ final class Forerunners {
         }
         // A counterparty that had no answer may use the number again.
         takeUp(each -> each.isOpening() && this.logonNumber > 1 && each.logonNumber == logonNumber);
-    }
-
-    private static boolean mayBeAnotherCopy(Earlier one) {
-        return !one.isOurs && one.isOpen() && one.bookmark.landmark().isKnown();
-    }
-
-    /** A copy that loses its connection mostly returns to its node, by when another copy's numbers may be nearer to its Logon's. */
-    private boolean wasCutHere(Earlier one) {
-        return one.isOurs
-                && one.connection != Earlier.FROM_FILE
-                && !one.hasLoggedOut
-                && earlier.stream().noneMatch(other -> other.continues.contains(one.connection));
     }
 
     /** Whether it logged out, and a connection that was only opening has begun another numbering since. */
