@@ -8,3 +8,4 @@
 - **Test.** `ShardRoomTest.theFirstToReplayAFullShardComesBackOnceAPeerOfItsSizeIsFull`, which fails without it, and `butASmallerHeapStaysAsideWhenItsPeersAreFull`. `FullHeapIT` is unchanged.
 - **What failed.** I weighed letting any node go on to the last third of its reserve while a peer is full. A small heap would then stop the shard's splits. A test in the simulator was dropped, as its judge allows no refusal of a good call.
 - **Cost.** A few bytes in each report. A node whose heap is filled by something that its peers lack can run out when it goes on, and must then be started again.
+- **Limit.** A node whose heap is even a little smaller than its peers' still stays aside, as its status says. A tester's six cold restarts of a full shard all held, but may not have reached the new way back.
