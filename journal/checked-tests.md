@@ -190,24 +190,22 @@ The argument holds where one of its two worlds is an ordinary day, and no defaul
 - [A revoked `admin.token` at a lone node, a token in a link, and a spent reserve](bugs/open-faults-of-credentials-and-room.md).
 - [Three clocks that go back](bugs/three-clocks-stepped-back.md), where a real attempt failed.
 
-These have **a fix left to try**. The first fourteen can lose an input or give a wrong answer with no flag.
+These have **a fix left to try**. Those down to the price by hand can lose an input or give a wrong answer with no flag. Their authors, and not the checker, wrote the rows of those that have been narrowed since.
 
 | Bug | The fix | Why the argument falls short |
 |---|---|---|
-| [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | Name each node in the parent's journal before it first votes. A new disk of a node that is named there is damaged | A late node is not named, so the two cases differ |
-| [A replaced machine that wakes up](bugs/replaced-machine-wakes-up.md) | Journal each verified boot, which gives boots an order | Its page says that it was not tried |
-| [Two recoveries in one second](bugs/two-recoveries-in-one-second.md), once in 2,048 | A long random id for each recovery, kept beside the term | Only the term is short of bits, and a fix may change a format |
+| [Two nodes of a forked shard that are installed again](bugs/two-nodes-installed-again.md) | A record that outlasts the parent's recovery | The parent now records that its child has begun, but not if it forked at version 4 or in a recovery |
+| [A replaced machine that wakes up](bugs/replaced-machine-wakes-up.md) | Journal each verified boot, which gives boots an order | A smaller fix narrowed it. That one was not tried |
+| [Two recoveries in one second](bugs/two-recoveries-in-one-second.md), once in 2,048 | A long random id for each recovery, kept beside the term | A random first term was tried, and failed. A fix may change a format |
 | [A file under the ExecID of a summary with no leg prices](bugs/file-doubles-unpriced-spread.md) | A name that only a file's row meets | A first fix lost fills, and was undone after this check. Its tests are now expected to fail |
-| [A venue that logged out under 0.4.0 and lost its store](bugs/upgrade-hides-lost-store.md) | Have the node that had the session journal its bookmark, and flag even afterwards | It was dropped as that node may be late or gone. Only the second leaves no sign |
-| [A report that was booked by hand under 0.4.0](bugs/upgrade-books-dismissed-report.md), in the cases that are left | Flag amendments, the last 5 s and a node with an old file too | The flag would come once for each upgrade. Only one case has a test |
-| A shard's numbers are not heard after [two recoveries, one on a fast clock](bugs/fast-clock-recovery-mutes-numbers.md) | Name the recovery in the shared numbers, as in firm-wide batches | It was not tried. Only one of the two accounts is flagged |
+| [A venue that logged out under 0.4.0 and lost its store](bugs/upgrade-hides-lost-store.md) | Tell the shards whether the first resent report was a repeat | One attempt flagged a sound venue |
+| [A report that was booked by hand under 0.4.0](bugs/upgrade-books-dismissed-report.md), in the cases that are left | None has been worked out | It is now flagged, but in a shard that had no execution |
 | [A number that is used again after a fork in a recovery](bugs/shard-lacks-others-numbers.md) | Let a child tell the numbers that it saved itself from those that it was forked with | It is no ordinary day, and the options were only weighed |
 | Legs that are timed over a second from their summary, [in a file](bugs/file-doubles-unpriced-spread.md) or [under another date](bugs/second-name-under-other-date.md) | Keep an alias's own time, and flag a row under the ExecID of a summary that named no leg | The ExecID is a sign, and no fix was tried |
-| [A crossed merger whose ratio comes last](bugs/merger-crosses-new-symbol.md) | Keep the crossed pair, and judge it again when a split comes | The one attempt flagged it with no split at all |
-| [Dismissed trades that lose just a paid dividend](bugs/dismissed-money-passes-for-a-dividend.md) | Add up the money of a statement's dismissed trades | The trades did come, so there is a sign. It has no test |
-| [A waiting row's value, with a price in 32nds or pence](bugs/waiting-row-loses-its-value.md) | Claim it as other rows' values are, or refuse the row | Its page gives no argument. It has no test |
-| [A doubted correction whose tick was dated late, after a second restart](bugs/two-precisions-pass-for-a-doubt.md) | Store the doubt as a bit. That also ends its false flag | Its page says that it was not tried |
+| [A doubted correction whose tick was dated late, after a second restart](bugs/two-precisions-pass-for-a-doubt.md) | Store the doubt as a bit. That also ends its false flag | The doubt is now journaled within a moment of the start. The bit was only weighed |
+| [An old row that takes a member out of its class](bugs/old-offset-flags-no-member.md) | Doubt the class that it left too | It was not tried |
 | [A price by hand](hand-prices.md) | Mark it stale | The promise is "at most 250 ms old, or is refused, or is marked stale". A note is none of those. The cost is a flag all day |
+| [A failed archive that fills every disk](bugs/failed-archive-fills-every-disk.md) | Refuse prices too | Its page says that it was not tried |
 | [A site that has just been cut off](bugs/what-a-node-cannot-know-of-its-caller.md) | Check each read with the leader | Its reason is speed, and a fix may cost that. The answer's prices are as fresh as it says |
 | [A returning shard takes a revoked token](bugs/returning-shard-takes-revoked-token.md) | Note which tokens it took while a shard was silent, and flag if one turns out to have been revoked | The two worlds differ once that shard is back |
 | [A full node that restarts while a site is dark](bugs/full-node-restarts-with-a-site-dark.md) | Let a stopping node write entries without applying them | Its page says that it was not tried |

@@ -52,7 +52,7 @@ That a plain workload meets this refusal counts against the rule, which should b
 
 ## The last runs
 
-A tester (a model) adapted the original recorder afresh, and [another model checked that](checked-tests.md). A third ran it unchanged on the release's code. Each run dealt 5 to 10 faults on a busy machine.
+A tester (a model) adapted the original recorder afresh, and [another model checked that](checked-tests.md). A third ran it unchanged on the release's code. Each run dealt 3 to 12 faults on a busy machine.
 None lost or doubled an acknowledged input, or gave a wrong figure, an understated age or a read out of order.
 
 | Commit | Seed | Result |
@@ -60,9 +60,14 @@ None lost or doubled an acknowledged input, or gave a wrong figure, an understat
 | 8f1009dd | 101, 102 | The first failed and the second was stopped, both before the adaptation was complete |
 | 8f1009dd | 103; 104, quick; 108 | Passed |
 | 8f1009dd | 105, 106 | Failed two checks each. They pass after two changes to the checker that followed those runs. One excuses a short false `reset-COMPID` |
-| 8f1009dd | 107 | Failed: a false loss, after two copies logged on together and one's node was killed. It has no test |
+| 8f1009dd | 107 | Failed: a false loss, after two copies logged on together and one's node was killed. [It is open](bugs/returning-copy-taken-for-the-other.md) |
 | 20e45947 | 901, 902; 904, quick | Passed |
-| 20e45947 | 903 | Failed: 6 of 10,110 answers had a gap that the checker found undue, a second after a site was paused. The cause was not traced |
+| 20e45947 | 903 | Failed: 6 of 10,110 answers had a gap that the checker found undue, a second after a site was paused. Its record was not kept, but the pattern is that of [a second copy that does not count at first](bugs/second-copy-does-not-count-at-first.md) |
+| a22680d2 | 1101, 1103, 1107, 1108 | Passed. A fourth tester ran these and the next four, with no check changed, at load averages of 20 to 330 |
+| a22680d2 | 1102, quick | Failed: a false `reset-COMPID`, for that same open bug |
+| a22680d2 | 1104 | Failed: it overran, so a copy from a closed source was over 260,000 inputs old and flagged one account, as the manual says |
+| a22680d2 | 1105 | Failed "no node logs an error", for the two lines of a node that stopped at a write which the run made fail |
+| a22680d2 | 1106 | Failed, with no final exports: a clerk's polls of `doubts` timed out for 90 s, at load 300. It is inferred that they waited behind replays of history |
 
 ## The scripts of release 0.4.0's bugs
 
