@@ -86,6 +86,53 @@ class AnyVenueTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A first report that comes ahead of the GapFill is not asked for again",
+            withExceptions = AssertionError.class)
+    void aVenueThatResendsNothingIsFoundOutByAReportAheadOfItsGapFill() {
+        play(101235, Conduct.RECKLESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks just like a reconnection that missed nothing",
+            withExceptions = AssertionError.class)
+    void aNewNumberingThatLogsOnWithTheOldNextNumberAndResendsNothingIsALoss() {
+        play(120733, Conduct.RECKLESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The Logon is taken to go on from the connection whose next number it has, with no proof",
+            withExceptions = AssertionError.class)
+    void aLogonThatMayBeOfEitherOfTwoNumberingsAndResendsNothingIsALoss() {
+        play(202144, Conduct.UNRULY);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A numbering's first report is in no bookmark for up to a second",
+            withExceptions = AssertionError.class)
+    void aStoreThatIsLostAsTheNodeDiesJustAfterTheFirstReportIsALoss() {
+        play(120845, Conduct.RECKLESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No later connection takes up the first Logon, of which only the opening is journaled",
+            withExceptions = AssertionError.class)
+    void aNodeThatDiesAtTwoLogonsInARowFlagsNobody() {
+        play(202138, Conduct.WELL_BEHAVED);
+    }
+
+    /** The run checks its own figures and flags. */
+    private static void play(long seed, Conduct conduct) {
+        try (VenueRun run = new VenueRun(seed, conduct)) {
+            var _ = run.play();
+        }
+    }
+
     private static long unflaggedAccounts(Conduct conduct) {
         return unflaggedAccounts(conduct, ModelTrades::new);
     }
