@@ -1,0 +1,23 @@
+# A second copy brings back an earlier correction (open)
+
+- **Found by:** two testers of the FIX connector (models).
+- **How it shows:** A trade of 100 shares is corrected to 200 and then to 900, and the corrections repeat its TransactTime. With two copies of the drop copy, a few milliseconds apart, some accounts hold 200 for good, with no flag and no fault: 22 of 150 in one run with captures that keep their TradeReportID. ExecutionReports do the same. A copy or second sender that lags brings back 200 until its next correction, or for good if its node dies first.
+- **Cause:** Such corrections are ranked by SendingTime and MsgSeqNum, and each copy has its own. A capture that is named by its figures counts as new if it was sent later than its namesake (`Targets.amendment`). One with an id of its own keeps the time of whichever copy saved it first.
+- **Tests:** the expected failures in `CorrectionsOnTwoCopiesTest`; `late_copy_brings_back_a_correction.py`, `two_copies_race_on_corrections.py` and `two_copies_race_on_execution_reports.py` in `faults/fix/`.
+
+## The attempt
+
+[correction-order.patch](../prototypes/correction-order.patch) goes by the order on one connection. A correction is new if its namesake ranks no higher than what that connection has brought. The n-th return has one name on every copy, two aliases tie one sender's capture to another's, and what may be a late copy or a return is flagged until the connection has caught up. It passed the first two scripts and the module's tests. It is not in use, since a tester found two new faults in it, each with no failure of a node:
+
+| Case | With the patch | Likely cause, from reading |
+|---|---|---|
+| Corrections to 200 and 300 with a commission of 5, and then only the commission to 7. A second copy brings them in one burst | 38 of 40 accounts paid 5, and all were flagged. One copy that resends at another node did so too, less often | `Sightings.fetch` lets a report that is on its way hide the saved one's rank. So the copies number their returns differently, and charges go under a name that has others |
+| A second sender brings a trade and two corrections, each with its own TradeReportID, in one burst | 39 of 40 accounts stayed flagged | Two aliases on their way name each other, so `Sightings.tradeOf` finds no trade, and the doubt is kept under another key |
+
+Its tests sent the second copy's trade apart from its corrections, and so missed both. It also left ExecutionReports wrong (45 of 600 accounts), and a late copy whose first message is the earlier correction.
+
+## Wrong guesses
+
+- Dropping the second booking is not enough: the first correction may be saved with the later copy's time, and the second with the earlier copy's.
+- Flagging every return to earlier figures that follows a Logon flags a well-behaved venue with one copy (`AnyVenueTest`, seed 272).
+- Equal figures do not make a repeat, since the charges may differ.
