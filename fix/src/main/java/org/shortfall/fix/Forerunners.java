@@ -126,7 +126,7 @@ final class Forerunners {
      * those before it that had none, unless they were of another numbering.
      */
     void onSameNumbering() {
-        if (basis != null) {
+        if (basis != null && (isProved || !hasRival(basis))) {
             Landmark proved = basis.bookmark.landmark();
             // The node's own file may be further on with a connection than the journal is.
             takeUp(each -> each.isOpening()
@@ -139,6 +139,19 @@ final class Forerunners {
                             ? each.bookmark.landmark().equals(proved)
                             : (!proved.isKnown() && !isRenumberedSince(each)) || each.bookmark.next() == 1));
         }
+    }
+
+    /** Whether this node had an open connection of another numbering, which the Logon may go on with just as well. */
+    private boolean hasRival(Earlier one) {
+        Landmark last = one.bookmark.landmark();
+        return last.isKnown()
+                && earlier.subList(earlier.indexOf(one) + 1, earlier.size()).stream()
+                        .anyMatch(later -> later.isOurs
+                                && later.isOpen()
+                                && !later.isOpening()
+                                && later.logonNumber == 1
+                                && !later.bookmark.landmark().equals(last)
+                                && !one.continues.contains(later.connection));
     }
 
     /**

@@ -221,9 +221,6 @@ final class Numbering {
             latest = message;
         }
         conclude();
-        if (unprovenSkip != 0 && message.equals(landmark) && message.isKnown() && firstOwed() == Integer.MAX_VALUE) {
-            unconfirmed.add(number, number + 1);
-        }
         return !known;
     }
 
@@ -486,5 +483,8 @@ final class Numbering {
         recovery = new Recovery();
         dropped.clear();
         unreadable.onCaughtUp(landmark.number());
+        if (unprovenSkip != 0 && landmark.isKnown()) {
+            unconfirmed.add(landmark.number(), landmark.number() + 1);
+        }
     }
 }

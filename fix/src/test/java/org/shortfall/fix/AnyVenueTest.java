@@ -87,11 +87,9 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A first report that comes ahead of the GapFill is not asked for again",
-            withExceptions = AssertionError.class)
     void aVenueThatResendsNothingIsFoundOutByAReportAheadOfItsGapFill() {
         play(101235, Conduct.RECKLESS);
+        play(101616, Conduct.RECKLESS);
     }
 
     @Test
@@ -103,9 +101,6 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The Logon is taken to go on from the connection whose next number it has, with no proof",
-            withExceptions = AssertionError.class)
     void aLogonThatMayBeOfEitherOfTwoNumberingsAndResendsNothingIsALoss() {
         play(202144, Conduct.UNRULY);
     }
