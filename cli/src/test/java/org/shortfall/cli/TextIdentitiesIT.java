@@ -159,6 +159,33 @@ class TextIdentitiesIT {
     }
 
     @Test
+    void oneOfItsNodesThatComesLateKeepsWhatItHasCopied() throws Exception {
+        ClusterFolder grown = new ClusterFolder(folder.path(), Growth.local(folder.config(), 2));
+        List<NodeConfig> added = grown.config().members(2);
+        Provisioner.addNodes(grown, added);
+        added.forEach(node -> Node.initialiseForked(grown, node));
+        Shell.await("the segments", () -> segmentsOf("a1").size() > 10);
+        Path early = Files.createDirectories(data("a2").resolve("fill-index"))
+                .resolve(segmentsOf("a1").getFirst());
+        Files.copy(data("a1").resolve("fill-index").resolve(early.getFileName()), early);
+        var written = Files.getLastModifiedTime(early);
+
+        nodes.parallelStream().forEach(Node::close);
+        nodes.clear();
+        folder = ClusterFolder.save(grown.path(), grown.config());
+        start(1);
+        nodes.add(Node.start(grown, "b2"));
+        nodes.add(Node.start(grown, "c2"));
+        try (ShortfallClient client = client()) {
+            client.submitAll(EXECUTIONS).join();
+        }
+        nodes.add(Node.start(grown, "a2"));
+        Shell.await("its fill index", () -> segmentsOf("a2").containsAll(segmentsOf("b2")));
+
+        assertThat(Files.getLastModifiedTime(early)).isEqualTo(written);
+    }
+
+    @Test
     void aSegmentThatEveryNodeHasLostIsMadeAgainFromTheJournal() throws Exception {
         try (ShortfallClient client = client()) {
             // Idle accounts fill the journal until every node has a snapshot that names the segments.

@@ -3,6 +3,7 @@ package org.shortfall.storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.shortfall.storage.identities.SegmentFile;
 
 /** The data folder of a forked shard's node, while it fetches its parent's {@link ForkFiles}. It is locked meanwhile. */
 public final class ChildFolder implements ForkReceiver, AutoCloseable {
@@ -88,10 +89,11 @@ public final class ChildFolder implements ForkReceiver, AutoCloseable {
 
     /**
      * Gives up the fetch, because the shard is already running and this must be an old disk. The folder counts as empty
-     * from now on, so the node rebuilds from its peers.
+     * from now on, so the node rebuilds from its peers. The fill index's segments stay: each is named by its content, and is used
+     * only if a peer's snapshot names it.
      */
     public void abandon() {
-        var _ = keepOnly(List.of());
+        var _ = keepOnly(SegmentFile.namesIn(disk.subfolder(DataFolder.FILL_INDEX)));
         startJournalAs(Origin.REBUILT);
     }
 
