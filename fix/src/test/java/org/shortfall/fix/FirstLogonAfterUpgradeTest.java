@@ -134,6 +134,19 @@ class FirstLogonAfterUpgradeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The clocks of the venue and the shard are compared with no allowance",
+            withExceptions = AssertionError.class)
+    void aFirstReportThatIsDatedAheadIsNoNewNumbering() {
+        tell(SessionReport.State.LOGGED_ON, 1);
+        tell(SessionReport.State.CAUGHT_UP, 2);
+        // That report had come by then, from a venue whose clock is this far ahead.
+        time.pass(Duration.ofSeconds(2));
+        trade(true);
+        assertThat(reasonsAfterLogon()).isEmpty();
+    }
+
+    @Test
     void aVenueThatHasLostItsStoreIsALoss() {
         receive(true, false);
         trade(false);
