@@ -69,6 +69,10 @@ public final class ReplicaState {
         return atNs == NEVER ? Answer.UNKNOWN_AGE : TimeUnit.NANOSECONDS.toMillis(nowNs - atNs);
     }
 
+    boolean hasBeenCurrent() {
+        return currentAtNs != NEVER;
+    }
+
     public boolean isInTouch(long nowNs) {
         return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
     }

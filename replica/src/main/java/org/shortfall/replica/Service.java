@@ -225,7 +225,12 @@ record Service(
 
     @Override
     public void publish(FeedMessage message, Consumer<FeedOutcome> reply) {
-        desk.publish(message, reply);
+        if (progress.hasBeenCurrent()) {
+            desk.publish(message, reply);
+        } else {
+            // An image is compared with the journal's prices, to find the corrections that this site has missed.
+            reply.accept(FeedOutcome.gap("this node has yet to catch up with its journal: send an image"));
+        }
     }
 
     @Override

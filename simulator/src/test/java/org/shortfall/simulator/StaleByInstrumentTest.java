@@ -188,6 +188,23 @@ class StaleByInstrumentTest {
         return harmless;
     }
 
+    /** It would be compared with a part of the journal, and a correction in it would be lost. */
+    @Test
+    void aNodeTakesNoImageUntilItHasAppliedItsJournal() {
+        Scenario.play(s -> {
+            open(s);
+            s.restart(s.c, () -> {});
+            List<FeedOutcome> early = publish(s, s.c, true, List.of(new Tick("S0", (OPENING - 1) * ONE, 0)));
+            s.simulation.await("the outcome", () -> !early.isEmpty());
+            assertThat(early.getFirst().status()).isEqualTo(FeedOutcome.Status.GAP);
+
+            s.simulation.awaitServing();
+            List<FeedOutcome> later = publish(s, s.c, true, List.of());
+            s.simulation.await("the outcome", () -> !later.isEmpty());
+            assertThat(later).containsExactly(FeedOutcome.ACCEPTED);
+        });
+    }
+
     private void open(Scenario s) {
         List<Input> book =
                 new ArrayList<>(List.of(account("one", 0), account("all", 0), new OpeningPosition("one", "", "S0", 1)));
