@@ -6,4 +6,4 @@
 - **Fix:** `ReplacedRates.merge` doubts each term that differs, as if an old row had displaced the other name's. Loading that name's row again ends the flag, and so does a confirmation. The same holds for an alias that merges.
 - **Test:** `OldTermsOfOthersTest.aMergerThatTakesATermFromItsBuyerIsFlaggedUntilItIsBack`, and the three after it.
 - **Not chosen:** A refusal, as a `group` can't be unset, so some pairs could never be made to agree. Taking the new name's terms, as they may be only the defaults of a bare definition.
-- **Cost:** A merger of two stocks with no action and different terms flags all their holders until the next `instruments` file or a confirmation.
+- **Cost:** A merger of two stocks with no action and different terms flags all their holders until a row changes the term back, or a confirmation. [A bare new symbol](new-symbol-flags-its-whole-class.md) can flag a whole class.

@@ -6,3 +6,4 @@
 - **Fix:** Among the rows it is a bad row. Its date may have a month's name.
 - **Test:** `ControlTotalsTest.aHeaderRecordAmongTheRowsIsABadRow` and `aHeaderRecordIsNoRow`.
 - **Cost:** An account that is called HDR, with cash that reads as a date, must write that with a decimal place.
+- **Left:** A date of six digits, which a tester of this fix (a model) saw load as a row. `aHeaderRecordWithAShortDateIsABadRow` is expected to fail.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.RowKind;
 
@@ -63,6 +64,13 @@ class ControlTotalsTest {
     void whatMayBeARowIsNotTakenForAHeaderRecord(String above) {
         assertThatThrownBy(() -> check(POSITIONS, above + "\naccount,instrument,quantity,as_of\nA,X,1,2027-01-07\n", 1))
                 .hasMessageContaining("looks like a row");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Six digits are not taken for a date", withExceptions = AssertionError.class)
+    void aHeaderRecordWithAShortDateIsABadRow() throws IOException {
+        assertThat(check(POSITIONS, ROWS + "HDR,270107,001\n", 1).badRows().describe())
+                .isNotEmpty();
     }
 
     @Test
