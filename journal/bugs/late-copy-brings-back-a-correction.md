@@ -1,11 +1,14 @@
-# A second copy brings back an earlier correction (open)
+# A second copy brings back an earlier correction (flagged, but for one case)
 
 - **Found by:** two testers of the FIX connector (models).
 - **How it shows:** A trade of 100 shares is corrected to 200 and then to 900, and the corrections repeat its TransactTime. With two copies of the drop copy, a few milliseconds apart, some accounts hold 200 for good, with no flag and no fault: 22 of 150 in one run with captures that keep their TradeReportID. ExecutionReports do the same. A copy or second sender that lags brings back 200 until its next correction, or for good if its node dies first.
 - **Cause:** Such corrections are ranked by SendingTime and MsgSeqNum, and each copy has its own. A capture that is named by its figures counts as new if it was sent later than its namesake (`Targets.amendment`). One with an id of its own keeps the time of whichever copy saved it first.
-- **Tests:** the expected failures in `CorrectionsOnTwoCopiesTest`; `late_copy_brings_back_a_correction.py`, `two_copies_race_on_corrections.py` and `two_copies_race_on_execution_reports.py` in `faults/fix/`.
+- **Fix:** A flag, with no change to any figure, identity or rank. A `CorrectionSent` follows each correction that is ranked by its time of sending, repeats too. It gives the sender, the connection, and when that connection's first report was sent. The shard keeps a trade's latest 16 (`SendingOrder`), so no look-up can race with a save. It raises one `conflict` for the trade if the corrections differ in figures or charges, are no single chain, and are of two copies. They are if their senders differ, or if a connection passed over another's time of sending, or gives a saved correction a later time, without having brought the other.
+- **Tests:** `CorrectionsOnTwoCopiesTest`, `SendingOrderTest`.
+- **Cost:** A trade that is corrected twice in this way on two copies is flagged even if its figures are right, until it is dismissed. A bust does not end that. So is one whose only copy, after a new Logon, repeats such a correction as a new message with no PossResend. Each such correction takes one more position in the journal.
+- **Still open:** A copy whose first report after its Logon is sent later than the other's last correction looks like one copy that has moved. With captures that keep their TradeReportID, the earlier figures stand with no flag until it sends the last (the expected failure in `CorrectionsOnTwoCopiesTest`). The Logon's own SendingTime would narrow that. Corrections that wait for their trade, or have PossResend, are not compared.
 
-## The attempt
+## The attempt to get the order right
 
 [correction-order.patch](../prototypes/correction-order.patch) goes by the order on one connection. A correction is new if its namesake ranks no higher than what that connection has brought. The n-th return has one name on every copy, two aliases tie one sender's capture to another's, and what may be a late copy or a return is flagged until the connection has caught up. It passed the first two scripts and the module's tests. It is not in use, since a tester found two new faults in it, each with no failure of a node:
 

@@ -42,6 +42,10 @@ class CorrectionsOnTwoCopiesTest {
         final Booker booker;
 
         Copy() {
+            this("V");
+        }
+
+        Copy(String sender) {
             ShortfallClient client = (ShortfallClient) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, (_, method, arguments) -> {
                         if (method.getName().equals("submitAll") && !beforeSaving.isEmpty()) {
@@ -49,7 +53,7 @@ class CorrectionsOnTwoCopiesTest {
                         }
                         return method.invoke(cluster.client, arguments);
                     });
-            booker = new Booker(FixSession.of("venue", "4.4", "V"), client, new ClusterDirectory(cluster.client, 1));
+            booker = new Booker(FixSession.of("venue", "4.4", sender), client, new ClusterDirectory(cluster.client, 1));
         }
 
         void send(String... messages) {
@@ -103,16 +107,13 @@ class CorrectionsOnTwoCopiesTest {
     }
 
     @Test
-    void aCopyThatFollowsWithEveryCorrectionLeavesTheLast() {
+    void aCopyThatFollowsWithEveryCorrectionLeavesTheLastAndAFlag() {
         prompt.send(correction(200, 1), correction(900, 2));
         late.send(correction(200, 3), correction(900, 4));
-        assertThat(held()).isEqualTo("900");
+        assertThat(held()).isEqualTo("900?");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A copy with a later SendingTime is taken for a return to the earlier figures",
-            withExceptions = AssertionError.class)
     void aLateCopyDoesNotBringBackAnEarlierCorrection() {
         prompt.send(correction(200, 1), correction(900, 2));
         late.send(correction(200, 3));
@@ -120,9 +121,6 @@ class CorrectionsOnTwoCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The late copy's first correction is booked again, and its second is a duplicate",
-            withExceptions = AssertionError.class)
     void aCopyThatIsOvertakenBetweenLookingUpAndSavingLeavesTheLastCorrection() {
         prompt.send(correction(200, 1));
         late.send(correction(200, 3));
@@ -132,9 +130,6 @@ class CorrectionsOnTwoCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each correction is ranked by the SendingTime of whichever copy saved it first",
-            withExceptions = AssertionError.class)
     void anExecutionReportFollowsTheOneBeforeItThatAnotherCopySavedWithALaterTime() {
         String report = "35=8|150=G|19=" + account + "|55=ACME|54=1|31=50|1=" + account + "|60=" + day + "-12:00:00";
         String sent = "|52=" + day + "-12:00:0";
@@ -143,5 +138,80 @@ class CorrectionsOnTwoCopiesTest {
         prompt.send(Texts.message(report, "17=C2|32=900" + sent + 2));
         late.send(Texts.message(report, "17=C2|32=900" + sent + 4));
         assertThat(held()).matches(RIGHT_OR_FLAGGED);
+    }
+
+    @Test
+    void aSecondSenderThatLagsIsFlagged() {
+        Copy other = new Copy("W");
+        other.send(capture("571=R0|32=100", 0));
+        prompt.send(capture("571=R1|572=R0|487=2|32=200", 1), capture("571=R2|572=R0|487=2|32=900", 2));
+        other.send(capture("571=R1|572=R0|487=2|32=200", 3));
+        assertThat(held()).matches(RIGHT_OR_FLAGGED);
+    }
+
+    @Test
+    void correctionsThatDifferOnlyInTheirChargesAreFlagged() {
+        late.send(report("17=C1|32=200|12=5", 0, 3));
+        prompt.send(report("17=C1|32=200|12=5", 0, 1), report("17=C2|32=200|12=7", 0, 2));
+        assertThat(held()).isEqualTo("200?");
+    }
+
+    @Test
+    void aTradeHasOneDoubtWhichSaysWhatToCheck() {
+        prompt.send(correction(200, 1), correction(900, 2));
+        late.send(correction(200, 3), correction(900, 4));
+        assertThat(cluster.margin(account).reasons())
+                .singleElement()
+                .satisfies(reason -> assertThat(reason.input()).startsWith("the corrections of execution " + account))
+                .satisfies(reason -> assertThat(reason.detail()).endsWith("with the venue, and dismiss this"));
+    }
+
+    @Test
+    void oneCorrectionOnTwoCopiesAndFromASecondSenderIsQuiet() {
+        prompt.send(correction(200, 1));
+        late.send(correction(200, 3));
+        new Copy("W").send(capture("571=R0|32=100", 4), correction(200, 5));
+        assertThat(held()).isEqualTo("200");
+    }
+
+    @Test
+    void correctionsWithTheirOwnTimesAreQuiet() {
+        late.send(report("17=C1|32=200", 1, 3));
+        prompt.send(report("17=C1|32=200", 1, 1), report("17=C2|32=900", 2, 2));
+        late.send(report("17=C2|32=900", 2, 4));
+        assertThat(held()).isEqualTo("900");
+    }
+
+    @Test
+    void correctionsThatEachNameTheOneBeforeAreQuiet() {
+        late.send(capture("571=R1|572=R0|487=2|32=200", 3));
+        prompt.send(capture("571=R1|572=R0|487=2|32=200", 1), capture("571=R2|572=R1|487=2|32=900", 2));
+        late.send(capture("571=R2|572=R1|487=2|32=900", 4));
+        assertThat(held()).isEqualTo("900");
+    }
+
+    @Test
+    void oneCopyThatMovesAndResendsAndGoesBackToEarlierFiguresIsQuiet() {
+        prompt.send(correction(200, 1), correction(900, 2));
+        new Copy().send(correction(200, 1), correction(900, 2), correction(300, 3));
+        prompt.booker.takeUp();
+        prompt.send(correction(200, 4));
+        assertThat(held()).isEqualTo("200");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks just like one copy that has moved, and goes back to the earlier figures",
+            withExceptions = AssertionError.class)
+    void aLateCopyWhoseFirstReportIsSentAfterTheLastCorrectionDoesNotBringBackAnEarlierOne() {
+        prompt.send(correction(200, 1), correction(900, 2));
+        new Copy().send(correction(200, 3));
+        assertThat(held()).matches(RIGHT_OR_FLAGGED);
+    }
+
+    private String report(String fields, int madeAt, int sentAt) {
+        return Texts.message(
+                "35=8|150=G|19=" + account + "|55=ACME|54=1|31=50|1=" + account,
+                "%s|60=%s-12:00:0%d|52=%s-12:00:0%d".formatted(fields, day, madeAt, day, sentAt));
     }
 }

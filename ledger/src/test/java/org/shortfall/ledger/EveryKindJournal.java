@@ -18,6 +18,7 @@ import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.CorrectionSent;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
@@ -92,7 +93,12 @@ final class EveryKindJournal {
     private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
     private static final List<String> STOCKS = List.of("ELM", "ELM", "ELM", "OAK", "SAP", "ASH");
     private static final String OPTION_ON_NOTHING = "YEW   260619C00100000";
-    private static final List<InputKind> KINDS = List.of(InputKind.values());
+
+    /** The one that is left out means nothing unless it follows a correction, so it comes only in a seed that favours it. */
+    private static final List<InputKind> KINDS = Stream.of(InputKind.values())
+            .filter(kind -> kind != InputKind.CORRECTION_SENT)
+            .toList();
+
     private static final List<InputKind> TRADES =
             List.of(InputKind.FILL, InputKind.FILL, InputKind.EXECUTION, InputKind.TICK);
 
@@ -111,7 +117,8 @@ final class EveryKindJournal {
 
     private EveryKindJournal(int seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
-        InputKind first = KINDS.get(seed % KINDS.size());
+        int turn = seed % InputKind.values().length;
+        InputKind first = turn < KINDS.size() ? KINDS.get(turn) : InputKind.CORRECTION_SENT;
         favoured = List.of(first, first, first, pick(KINDS), pick(KINDS));
         others = KINDS.stream().filter(_ -> random.nextBoolean()).toList();
     }
@@ -184,6 +191,7 @@ final class EveryKindJournal {
     private Input preparing(InputKind kind) {
         return switch (kind) {
             case STATEMENT_ADJUSTMENT -> input(InputKind.CUT_OFF);
+            case CORRECTION_SENT -> input(InputKind.EXECUTION_CORRECTION);
             case TERMS_DISMISSAL -> terms(OPTION_ON_NOTHING);
             case BOOKING -> random.nextInt(3) == 0 ? input(InputKind.CUT_OFF) : fillBeforeCutOff();
             default -> input(kind);
@@ -272,6 +280,9 @@ final class EveryKindJournal {
                         null,
                         random.nextBoolean() ? null : "o" + random.nextInt(3),
                         random.nextBoolean());
+            case CORRECTION_SENT ->
+                new CorrectionSent(
+                        recentCorrection(), "V" + random.nextInt(2), random.nextInt(2), nowNs - 1, nowNs, List.of());
             case FILL_TRACE ->
                 FillTrace.of(
                         (Execution) input(InputKind.EXECUTION),
@@ -378,6 +389,13 @@ final class EveryKindJournal {
 
     private ExecutionId recentExecution() {
         return executions.isEmpty() ? execution().id() : executions.getLast();
+    }
+
+    private ExecutionId recentCorrection() {
+        return sent.reversed().stream()
+                .flatMap(input -> input instanceof ExecutionCorrection each ? Stream.of(each.id()) : Stream.empty())
+                .findFirst()
+                .orElseGet(this::recentExecution);
     }
 
     /** The id of a new report about the latest execution. */

@@ -19,6 +19,7 @@ public sealed interface Input {
                     UnbookedReport,
                     UnbookedAmendment,
                     ReportDetails,
+                    CorrectionSent,
                     FillTrace,
                     ExecutionAlias,
                     StatedTerms,

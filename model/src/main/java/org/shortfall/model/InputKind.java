@@ -21,6 +21,7 @@ public enum InputKind {
     CASH_MOVEMENT("CashMovement", CashMovement.class, V1, Role.FILLS),
     CLOSE_SOURCE("CloseSource", CloseSource.class, V1, Role.FILLS),
     DISMISSAL("Dismissal", Dismissal.class, V2, Role.ADMIN),
+    CORRECTION_SENT("correction-sent", CorrectionSent.class, V5, Role.ADMIN),
     CUT_OFF("CutOff", CutOff.class, V2, Role.ADMIN),
     DELIVERY("delivery", Delivery.class, V2, Role.FILLS),
     DISPUTED_ACTION("disputed-action", DisputedAction.class, V5, Role.ADMIN),

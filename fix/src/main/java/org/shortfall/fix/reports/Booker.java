@@ -69,6 +69,7 @@ public final class Booker {
     /** Precedes each Logon's messages. It never waits. */
     public void takeUp() {
         planner.spreads.takeUp();
+        planner.sendings.takeUp();
     }
 
     private CompletableFuture<List<Settled>> save(Planner.Planned planned) {

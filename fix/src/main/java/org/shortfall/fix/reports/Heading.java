@@ -318,10 +318,12 @@ final class Heading {
 
     /** See {@link Notice.Target}. */
     boolean isNamedByContent() {
-        return form == Form.TRADE_CAPTURE
-                && event() == Event.CORRECTION
-                && !hasOwnReportId()
-                && !report.first(Field.POSS_RESEND).equals("Y")
+        return form == Form.TRADE_CAPTURE && event() == Event.CORRECTION && !hasOwnReportId() && showsFirstSending();
+    }
+
+    /** Whether {@link #sentNs} is surely not the time of a repeat. */
+    boolean showsFirstSending() {
+        return !report.first(Field.POSS_RESEND).equals("Y")
                 && (report.has(Field.ORIG_SENDING_TIME)
                         || !report.first(Field.POSS_DUP_FLAG).equals("Y"));
     }

@@ -100,6 +100,7 @@ sealed interface Notice {
      * @param isNamedByContent it is a correction with no id of its own, which may bring back an earlier one's figures, and it
      *     shows when it was first sent
      * @param sentNs see {@link Heading#sentNs}, and {@link Heading#placeNs} for {@code placeNs}
+     * @param isTimed it has a TransactTime
      */
     record Target(
             ExecutionId id,
@@ -109,7 +110,9 @@ sealed interface Notice {
             boolean isCapture,
             boolean isNamedByContent,
             long sentNs,
-            long placeNs) {
+            long placeNs,
+            boolean isTimed,
+            boolean showsFirstSending) {
         public Target {
             refs.forEach(id::withExecId);
         }
@@ -120,8 +123,15 @@ sealed interface Notice {
          * @param tradeNs zero if it is not known
          */
         long madeNs(long tradeNs) {
-            boolean repeatsIt = tradeNs == 0 ? isCapture : timeNs <= tradeNs;
-            return Math.max(timeNs + placeNs, repeatsIt ? sentNs : 0);
+            return Math.max(timeNs + placeNs, repeatsTimeOf(tradeNs) ? sentNs : 0);
+        }
+
+        boolean isRankedByFirstSending(long tradeNs) {
+            return showsFirstSending && sentNs != 0 && (!isTimed || repeatsTimeOf(tradeNs));
+        }
+
+        private boolean repeatsTimeOf(long tradeNs) {
+            return tradeNs == 0 ? isCapture : timeNs <= tradeNs;
         }
     }
 }

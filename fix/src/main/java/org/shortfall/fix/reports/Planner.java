@@ -57,6 +57,7 @@ final class Planner {
     record Planned(List<Plan> plans, Unsaved.Batch batch, Set<Integer> lateShards) {}
 
     final SpreadsByShard spreads;
+    final Sendings sendings;
 
     private final FixSession session;
     private final ClusterDirectory directory;
@@ -79,10 +80,12 @@ final class Planner {
         spreads = new SpreadsByShard(session.source(), client, sightings);
         unpriced = new UnpricedCharges(sightings);
         namesakes = new Namesakes(sightings);
-        targets = new Targets(sightings, spreads);
+        sendings = new Sendings(session.senderCompId());
+        targets = new Targets(sightings, spreads, sendings);
     }
 
     synchronized Planned plan(List<String> messages, long cameNs) {
+        sendings.beginBatch(messages, reader);
         return plan(read(messages, directory.asOf(cameNs)), false);
     }
 
@@ -347,8 +350,8 @@ final class Planner {
         Step step = switch (notice) {
             case Notice.Traded traded -> spreads.of(notice.account()).fill(traded, wasRefused);
             case Notice.Spread spread -> spreads.of(notice.account()).summary(spread, extras.charges());
-            case Notice.Amended amended -> targets.amendment(amended, meaning, extras.execId());
-            case Notice.SpreadAmended amended -> targets.amendment(amended, meaning);
+            case Notice.Amended amended -> targets.amendment(amended, meaning, extras);
+            case Notice.SpreadAmended amended -> targets.amendment(amended, meaning, extras);
         };
         return captured.isEmpty()
                 ? step

@@ -64,10 +64,9 @@ final class ReportReader {
     Meaning translate(String text, String traded) {
         Tags sent = Tags.parse(text, table);
         String type = sent.first(Field.MSG_TYPE);
-        String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
-        boolean isWrapped = payload.startsWith(OPENING) && payload.endsWith(CLOSING);
-        Tags report =
-                isWrapped ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length())) : sent;
+        Tags inner = wrappedIn(sent, type);
+        boolean isWrapped = inner != null;
+        Tags report = inner == null ? sent : inner;
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
             return new Meaning(
@@ -134,6 +133,20 @@ final class ReportReader {
                     headings.stream().flatMap(Heading::refusedTrade).toList(),
                     "");
         }
+    }
+
+    /** See {@link Heading#sentNs}. */
+    long sentNs(String text) {
+        Tags sent = Tags.parse(text, table);
+        Tags report = requireNonNullElse(wrappedIn(sent, sent.first(Field.MSG_TYPE)), sent);
+        return requireNonNullElse(Heading.ifReadable(new Heading(session, Form.OTHER, report, report)::sentNs), 0L);
+    }
+
+    private static @Nullable Tags wrappedIn(Tags sent, String type) {
+        String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
+        return payload.startsWith(OPENING) && payload.endsWith(CLOSING)
+                ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length()))
+                : null;
     }
 
     private static boolean isSummaryIfReadable(Tags report) {
@@ -316,6 +329,8 @@ final class ReportReader {
                 heading.form() == Form.TRADE_CAPTURE,
                 heading.isNamedByContent(),
                 heading.sentNs(),
-                heading.placeNs());
+                heading.placeNs(),
+                heading.report().has(Field.TRANSACT_TIME),
+                heading.showsFirstSending());
     }
 }

@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Charge;
+import org.shortfall.model.CorrectionSent;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
@@ -42,16 +44,18 @@ final class Targets {
 
     private final Sightings sightings;
     private final SpreadsByShard spreads;
+    private final Sendings sendings;
 
     /** Corrections that can be read only in their trade's terms, by its name, oldest first. */
     private final SequencedMap<Name, Map<ExecutionId, Meaning>> held = new LinkedHashMap<>();
 
-    Targets(Sightings sightings, SpreadsByShard spreads) {
+    Targets(Sightings sightings, SpreadsByShard spreads, Sendings sendings) {
+        this.sendings = sendings;
         this.sightings = sightings;
         this.spreads = spreads;
     }
 
-    Step amendment(Notice.Amended amended, Meaning meaning, String givenExecId) {
+    Step amendment(Notice.Amended amended, Meaning meaning, Extras extras) {
         Notice.Target target = amended.target();
         ExecutionId own = target.id();
         List<Sighting> seen = find(target, target.refs(), List.of(own.side()));
@@ -96,10 +100,13 @@ final class Targets {
                         .anyMatch(earlier -> earlier.correctedNs() != 0 && earlier.correctedNs() < madeNs)) {
             id = id.derived("again at " + madeNs + " ");
         }
+        String givenExecId = extras.execId();
         if (!givenExecId.isEmpty() && !found.contains(trade.withExecId(givenExecId))) {
             aliases.add(new ExecutionAlias(trade.withExecId(givenExecId), id.execId()));
         }
-        return Step.of(List.of(amend(trade, id.execId(), amended.figures(), madeNs)))
+        Report report = amend(trade, id.execId(), amended.figures(), madeNs);
+        return Step.of(List.of(report))
+                .and(sendings.after(report, target, tradeNs, extras.charges()))
                 .and(aliases);
     }
 
@@ -156,10 +163,10 @@ final class Targets {
                 id.source(), target.isDated() ? id.tradeDate() : null, execId, id.account(), null, "", cause);
     }
 
-    Step amendment(Notice.SpreadAmended amended, Meaning meaning) {
+    Step amendment(Notice.SpreadAmended amended, Meaning meaning, Extras extras) {
         Notice.Target target = amended.target();
         try {
-            return ofLegs(amended);
+            return ofLegs(amended, extras.charges());
         } catch (InvalidInputException e) {
             UnbookedReport doubt =
                     doubt(target, ExecutionId.ofLeg(target.id().execId(), 1), String.valueOf(e.getMessage()));
@@ -168,7 +175,7 @@ final class Targets {
     }
 
     /** Each leg is found under the summary's name, whichever form it was booked from. */
-    private Step ofLegs(Notice.SpreadAmended amended) {
+    private Step ofLegs(Notice.SpreadAmended amended, List<Charge> charges) {
         Notice.Target target = amended.target();
         List<String> firstLegs =
                 target.refs().stream().map(ref -> ExecutionId.ofLeg(ref, 1)).toList();
@@ -186,6 +193,7 @@ final class Targets {
                         .map(side -> id(target, first.tradeDate(), ExecutionId.ofLeg(summary, leg), side)))
                 .toList());
         List<Report> reports = new ArrayList<>();
+        List<CorrectionSent> sent = new ArrayList<>();
         for (Sighting leg : legs) {
             Notice.Figures figures = amended.isBust() ? null : figures(amended, legs, reports.size());
             reports.add(amend(
@@ -193,8 +201,10 @@ final class Targets {
                     ExecutionId.ofLeg(target.id().execId(), reports.size() + 1),
                     figures,
                     target.madeNs(leg.timeNs())));
+            sent.addAll(
+                    sendings.after(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
         }
-        return Step.of(reports);
+        return Step.of(reports).and(sent);
     }
 
     private static Notice.Figures figures(Notice.SpreadAmended amended, List<Sighting> booked, int index) {

@@ -391,7 +391,9 @@ class ReportReaderTest {
                         false,
                         false,
                         TIME_NS,
-                        0),
+                        0,
+                        false,
+                        true),
                 null,
                 false);
         Random random = new Random(1);

@@ -34,6 +34,9 @@ public enum Wording {
     CHARGED_ON_NO_TRADE("its %s, %s, has no trade under that identity"),
     AMENDMENT("%s, a bust or correction (%s)"),
     BOTH_FORMS("its order is booked both from summaries and from the reports of its legs"),
+    CORRECTIONS("the corrections of %s"),
+    SENT_BY_TWO_COPIES(
+            "two copies sent them (one at %s), so an earlier one may stand: check the trade's figures and charges with the venue, and dismiss this"),
     UNDER_OTHER_SOURCE("source %s has the same ExecID and figures"),
     OTHERWISE_PADDED("execution %s has the same ExecID but for leading zeros"),
     OF_CLOSED_SOURCE("%s, whose source is closed"),
