@@ -68,11 +68,14 @@ None lost or doubled an acknowledged input, or gave a wrong figure, an understat
 | a22680d2 | 1104 | Failed: it overran, so a copy from a closed source was over 260,000 inputs old and flagged one account, as the manual says |
 | a22680d2 | 1105 | Failed "no node logs an error", for the two lines of a node that stopped at a write which the run made fail |
 | a22680d2 | 1106 | Failed, with no final exports: a clerk's polls of `doubts` timed out for 90 s, at load 300. It is inferred that they waited behind replays of history |
+| 6c7d57c2 | 1201; 1202, quick | Passed, with 10 and 14 faults. A fifth tester ran these and the next |
+| 6c7d57c2 | 1203 | Failed twice. One flagged answer of 8,304 lacked a session's fills without naming that session, as [a shard had just returned](bugs/absent-shard-never-hears-of-session.md). And site c gave no export of positions for 30 s, at load 180, while its nodes were ready. That cause was not found, and it has no test |
 
 ## The scripts of release 0.4.0's bugs
 
 On 8f1009dd, 182 of the 195 passed, and one showed [an open wait](bugs/waits-with-two-sites-running.md). Twelve could not run, as a token must now name its scope and the link protocol is version 7.
 Copies with only those two changes passed there and on 20e45947.
+On 6c7d57c2 the same 182 passed. Of the twelve copies, one timed out in its set-up at load 190, and passed when it was run again by itself.
 
 ## Tests that were run without their fix
 

@@ -7,6 +7,7 @@
 - **Tests:** `CorrectionsOnTwoCopiesTest`, `SendingOrderTest`.
 - **Cost:** A trade that is corrected twice in this way on two copies is flagged even if its figures are right, until it is dismissed. A bust does not end that. So is one whose only copy, after a new Logon, repeats such a correction as a new message with no PossResend. Each such correction takes one more position in the journal.
 - **Still open:** A copy whose first report after its Logon is sent later than the other's last correction looks like one copy that has moved. With captures that keep their TradeReportID, the earlier figures stand with no flag until it sends the last (the expected failure in `CorrectionsOnTwoCopiesTest`). The Logon's own SendingTime would narrow that. Corrections that wait for their trade, or have PossResend, are not compared.
+- **A false flag that came with it:** A tester (a model) showed it with one copy that resends: after a correction that came before its trade, under a new numbering, or with an OrigSendingTime that is 1 ms off. `faults/fix/one_copy_resend_flags_corrections.py` shows it. The fix stays, as its bug was worse.
 
 ## The attempt to get the order right
 
@@ -14,7 +15,7 @@
 
 | Case | With the patch | Likely cause, from reading |
 |---|---|---|
-| Corrections to 200 and 300 with a commission of 5, and then only the commission to 7. A second copy brings them in one burst | 38 of 40 accounts paid 5, and all were flagged. One copy that resends at another node did so too, less often | `Sightings.fetch` lets a report that is on its way hide the saved one's rank. So the copies number their returns differently, and charges go under a name that has others |
+| Three corrections with one SendingTime, the last of only the commission. One copy is enough | 38 of 40 accounts paid the old commission, and all were flagged | The raised rank equals the next correction's time, so the two pass for one message. The tester's first guess, a second copy's burst, was wrong |
 | A second sender brings a trade and two corrections, each with its own TradeReportID, in one burst | 39 of 40 accounts stayed flagged | Two aliases on their way name each other, so `Sightings.tradeOf` finds no trade, and the doubt is kept under another key |
 
 Its tests sent the second copy's trade apart from its corrections, and so missed both. It also left ExecutionReports wrong (45 of 600 accounts), and a late copy whose first message is the earlier correction.

@@ -16,6 +16,7 @@ import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,11 +30,13 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
 
 /** Each share of X becomes 0.8381 of BUYER, which has paid a dividend. A holds both sides of the deal. */
 class StockMergerTest {
@@ -214,6 +217,28 @@ class StockMergerTest {
         desk.send(split(1, 8381, 10_000, 100, 1));
 
         assertThat(desk.refusal(MERGER)).contains("still to come");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredReplicaTakesAnOldTickOfATargetThatWasNeverPricedAsTheOthersDo(boolean isNameReused) {
+        List<Outcome> outcomes = new ArrayList<>();
+        for (boolean restarts : List.of(false, true)) {
+            Desk each = new Desk(stock("X", 100), stock("BUYER", 100), stock("Y", 100));
+            each.send(DIVIDEND);
+            each.clock(20);
+            assertThat(each.send(MERGER)).isEqualTo(SAVED);
+            if (isNameReused) {
+                assertThat(each.send(new SymbolChange("Y", "X", 20 * SECOND))).isEqualTo(SAVED);
+            } else {
+                assertThat(each.send(new SymbolChange("BUYER", "Z"))).isEqualTo(SAVED);
+            }
+            if (restarts) {
+                restart(each);
+            }
+            outcomes.add(each.send(new Tick("X", price("84"), 5 * SECOND, true)));
+        }
+        assertThat(outcomes.getLast()).isEqualTo(outcomes.getFirst());
     }
 
     private void merge() {

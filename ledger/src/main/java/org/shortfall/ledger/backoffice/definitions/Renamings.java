@@ -347,6 +347,7 @@ public final class Renamings {
         state.delivered.merged(from, into);
         state.suspense.checkHoldingsAgain();
         instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
+        state.prices.unmentioned.end(from);
         for (Reason.Cause cause : Reason.Cause.values()) {
             state.doubts.endOnInstrument(from, cause);
         }

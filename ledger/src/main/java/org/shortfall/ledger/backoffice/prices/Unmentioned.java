@@ -113,7 +113,8 @@ public final class Unmentioned {
         return !ids.get(id) && feedOf(id) != state.feeds.id(Instrument.MANUAL_FEED);
     }
 
-    private void end(int id) {
+    /** The doubt must end only here, as a restore finds these instruments by their doubts. */
+    public void end(int id) {
         if (ids.get(id)) {
             ids.clear(id);
             dropped.clear(id);
