@@ -4,12 +4,35 @@ import static org.shortfall.model.Version.V2;
 import static org.shortfall.model.Version.V3;
 import static org.shortfall.model.Version.V4;
 import static org.shortfall.model.Version.V5;
+import static org.shortfall.model.Version.V6;
 
 /**
  * Every difference between one {@link Version} and the one before it, other than a new {@link InputKind}. Code asks
  * {@link Version#has(RuleChange)}, so the uses of a constant are all the places where that difference is made.
  */
 public enum RuleChange {
+    // Version 6.
+    // Reference data.
+    CONTRACT_TERMS(V6, "An instrument may state its exercise style, its time of expiry and how long it may be quiet."),
+
+    // Cash, dividends and settlements.
+
+    // Openings and the times of inputs.
+
+    // FIX sessions.
+
+    // FIX reports.
+
+    // Recovery and upgrades.
+
+    // The option model.
+
+    // Price feeds.
+
+    // Text identities.
+
+    // Tokens.
+
     // Version 5.
     // Drop copies.
     GAPS_FLAG_EVERY_ACCOUNT(

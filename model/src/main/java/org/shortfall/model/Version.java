@@ -14,10 +14,11 @@ public enum Version {
     V2(2),
     V3(3),
     V4(4),
-    V5(5);
+    V5(5),
+    V6(6);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V5;
+    public static final Version CURRENT = V6;
 
     private final int number;
 
