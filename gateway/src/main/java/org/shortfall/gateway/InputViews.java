@@ -73,7 +73,10 @@ final class InputViews {
                 .withDecimal("volatility", risk.volatility())
                 .withDecimal("interest_rate", risk.interestRate())
                 .withDecimal("yield", risk.dividendYield())
-                .with("settles", risk.settles());
+                .with("settles", risk.settles())
+                .with("style", risk.style())
+                .with("expires_at", risk.expiresAtNs() == null ? null : Times.toInstant(risk.expiresAtNs()))
+                .withDecimal("max_quiet", risk.maxQuietDays());
     }
 
     /** Only a new option waits in suspense as a change, and its underlying decides the terms that are left out. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
@@ -19,6 +20,7 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
@@ -167,6 +169,17 @@ class MarginTermsTest {
                 .isEqualTo(new RiskProfile(
                         id("SPX"), "BROAD", 90_000_000, 0, 20_000_000, -500_000, 1_300_000, 0, 0, false));
         assertThat(desk.send(terms("FUND class=SPX spread_margin=0"))).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    @Test
+    void theTermsOfAContractSurviveASnapshot() {
+        desk.send(terms("P kind=put price=1 underlying=FUND strike=90 expiry=2099-03-20"));
+        RiskTerms contract = RiskTerms.ofContract(ExerciseStyle.EUROPEAN, 4_077_700_000_000_000_000L, 50_000_000L);
+        assertThat(desk.send(InstrumentChange.ofRisk("P", contract))).isEqualTo(Outcome.SAVED);
+        desk.restart();
+
+        assertThat(desk.send(InstrumentChange.ofRisk("P", contract))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.send(InstrumentChange.ofRisk("FUND", contract))).isEqualTo(Outcome.REFUSED);
     }
 
     @Test

@@ -6,9 +6,22 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a component that a stored record gained after its first release. It is left out of the bytes while it is zero,
- * false or null, and read as that when it is absent, so what was stored before keeps its bytes and its hash.
+ * Marks a component that a stored record gained after its first release, or a constant that a stored enum gained. The
+ * component is left out of the bytes while it is zero, false or null, and read as that when it is absent, so what was
+ * stored before keeps its bytes and its hash.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.FIELD, ElementType.METHOD})
-public @interface Added {}
+public @interface Added {
+    /**
+     * The first version whose journals may hold it: see {@link VersionedInputs}. The default is for what every node that
+     * can join a cluster of this release already reads.
+     */
+    Version since() default Version.V1;
+
+    /**
+     * Whether a node leaves this component out while an earlier version is in effect, because the earlier rules do
+     * without it. Otherwise an input that states it has to wait for its version.
+     */
+    boolean dispensable() default false;
+}

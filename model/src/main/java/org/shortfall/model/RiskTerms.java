@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param interestRate an underlying's, for a year
  * @param dividendYield an underlying's, for a year
  * @param settles an option's
+ * @param style an option's
+ * @param expiresAtNs when an option or a future stops trading on the day of its expiry
+ * @param maxQuietDays how long a feed may go on naming the instrument with no tick, before its price is doubted
  */
 public record RiskTerms(
         @Nullable String riskClass,
@@ -26,8 +29,13 @@ public record RiskTerms(
         @Nullable Long volatility,
         @Nullable Long interestRate,
         @Nullable Long dividendYield,
-        @Added @Nullable SettlementTime settles) {
+        @Added @Nullable SettlementTime settles,
+        @Added(since = Version.V6) @Nullable ExerciseStyle style,
+        @Added(since = Version.V6) @Nullable Long expiresAtNs,
+        @Added(since = Version.V6) @Nullable Long maxQuietDays) {
     public static final RiskTerms NONE = new RiskTerms(null, null, null, null, null, null, null);
+
+    private static final long LONGEST_QUIET_DAYS = 36_500 * Decimals.ONE;
 
     public RiskTerms {
         Limits.name("class", requireNonNullElse(riskClass, "-"));
@@ -37,6 +45,32 @@ public record RiskTerms(
         Limits.rate("volatility", requireNonNullElse(volatility, 0L));
         Limits.decimal("interest_rate", requireNonNullElse(interestRate, 0L), -Decimals.ONE, Decimals.ONE);
         Limits.decimal("yield", requireNonNullElse(dividendYield, 0L), -Decimals.ONE, Decimals.ONE);
+        Limits.whole("expires_at", requireNonNullElse(expiresAtNs, 1L), 1, Long.MAX_VALUE - 1);
+        Limits.decimal("max_quiet", requireNonNullElse(maxQuietDays, 1L), 1, LONGEST_QUIET_DAYS);
+    }
+
+    /** Terms that state no exercise style, time of expiry or limit on a quiet price. */
+    public RiskTerms(
+            @Nullable String riskClass,
+            @Nullable String group,
+            @Nullable Long offset,
+            @Nullable Long spreadMargin,
+            @Nullable Long volatility,
+            @Nullable Long interestRate,
+            @Nullable Long dividendYield,
+            @Nullable SettlementTime settles) {
+        this(
+                riskClass,
+                group,
+                offset,
+                spreadMargin,
+                volatility,
+                interestRate,
+                dividendYield,
+                settles,
+                null,
+                null,
+                null);
     }
 
     /** Terms that do not say when an option settles. */
@@ -55,6 +89,16 @@ public record RiskTerms(
         return new RiskTerms(null, null, null, null, null, null, null, settles);
     }
 
+    public static RiskTerms ofContract(
+            @Nullable ExerciseStyle style, @Nullable Long expiresAtNs, @Nullable Long maxQuietDays) {
+        return new RiskTerms(null, null, null, null, null, null, null, null, style, expiresAtNs, maxQuietDays);
+    }
+
+    /** Whether it states any of the terms that {@link RuleChange#CONTRACT_TERMS} brought. */
+    public boolean statesContractTerms() {
+        return style != null || expiresAtNs != null || maxQuietDays != null;
+    }
+
     public static RiskTerms ofClass(String riskClass) {
         return new RiskTerms(riskClass, null, null, null, null, null, null);
     }
@@ -69,7 +113,10 @@ public record RiskTerms(
                 either(later.volatility, volatility),
                 either(later.interestRate, interestRate),
                 either(later.dividendYield, dividendYield),
-                either(later.settles, settles));
+                either(later.settles, settles),
+                either(later.style, style),
+                either(later.expiresAtNs, expiresAtNs),
+                either(later.maxQuietDays, maxQuietDays));
     }
 
     /** As it is stored, so that an instrument that states none of these keeps the bytes that it always had. */

@@ -207,6 +207,14 @@ public final class Validator {
                         || given.risk().riskClass() == null
                         || given.risk().spreadMargin() != null,
                 "future " + name + " names a class, so it needs a spread_margin, which may be 0");
+        require(
+                given.kind().isOption() || given.risk().style() == null,
+                name + " is not an option, so it has no style");
+        require(
+                given.kind().isOption()
+                        || given.kind() == Kind.FUTURE
+                        || given.risk().expiresAtNs() == null,
+                name + " is neither an option nor a future, so it has no expires_at");
     }
 
     public static void scenarios(String name, Kind kind) {

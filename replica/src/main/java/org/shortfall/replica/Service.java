@@ -48,6 +48,7 @@ import org.shortfall.replica.inputs.Priority;
 import org.shortfall.replica.inputs.RepeatFilter;
 import org.shortfall.replica.inputs.Submissions;
 import org.shortfall.replica.inputs.TurnedDown;
+import org.shortfall.replica.inputs.VersionGate;
 import org.shortfall.replica.inputs.Vetting;
 import org.shortfall.replica.queries.Queries;
 import org.shortfall.replica.room.ShardRoom;
@@ -94,14 +95,16 @@ record Service(
 
     @Override
     public void submit(
-            Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
+            Body given, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
         Ledger ledger = progress.readable();
         if (ledger == null || progress.isCutOff(clock.monotonicNs())) {
             reply.fail(Failure.unavailable(
                     "this node is catching up, or is cut off from a majority, and takes no inputs"));
             return;
         }
-        Failure refusal = room.refusalOf(body, ledger);
+        Body body = VersionGate.fitted(given, ledger.version());
+        Failure tooEarly = VersionGate.refusalOf(body, ledger.version());
+        Failure refusal = tooEarly != null ? tooEarly : room.refusalOf(body, ledger);
         if (refusal != null) {
             reply.fail(refusal);
             return;

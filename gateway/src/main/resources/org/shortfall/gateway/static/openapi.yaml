@@ -1301,6 +1301,9 @@ components:
         interest_rate: {$ref: "#/components/schemas/Decimal"}
         yield: {$ref: "#/components/schemas/Decimal"}
         settles: {type: string, enum: [am, pm]}
+        style: {type: string, enum: [american, european]}
+        expires_at: {type: string, format: date-time}
+        max_quiet: {$ref: "#/components/schemas/Decimal"}
         currency: {$ref: "#/components/schemas/Name"}
         feed: {$ref: "#/components/schemas/Name"}
     Result:

@@ -10,6 +10,7 @@ import org.shortfall.ledger.backoffice.splits.Adjustments;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -54,6 +55,9 @@ public record Definition(
     private static final int SETTLES_AM = 32;
 
     private static final int SETTLES_PM = 64;
+
+    /** Added to the form of the rates, with {@link #LATER_TERMS}, if the terms that version 6 brought come last. */
+    private static final int CONTRACT_TERMS = 128;
 
     /** A whole multiplier is stored alone. Anything else follows a zero, which no multiplier is. */
     private record Size(Multiplier multiplier, @Nullable Multiplier deliverable) {
@@ -180,7 +184,7 @@ public record Definition(
         LocalDate expiry = in.bool() ? LocalDate.ofEpochDay(in.signed()) : null;
         long contractMargin = in.varint();
         int form = in.u8();
-        Rates rates = readRates(form & ~(SETTLES_AM | SETTLES_PM), in);
+        Rates rates = readRates(form & ~(SETTLES_AM | SETTLES_PM | CONTRACT_TERMS), in);
         RiskTerms risk = (form & LATER_TERMS) == 0 ? null : readRisk(form, in, instruments);
         Instrument given = new Instrument(
                 instruments.name(id),
@@ -215,7 +219,8 @@ public record Definition(
         boolean hasLaterTerms = risk != null || rates.ownLeverage() != null || rates.statedDefaults() != 0;
         RiskTerms stated = Objects.requireNonNullElse(risk, RiskTerms.NONE);
         int settles = stated.settles() == null ? 0 : stated.settles() == SettlementTime.AM ? SETTLES_AM : SETTLES_PM;
-        out.u8(hasLaterTerms ? form + LATER_TERMS + settles : form);
+        int contract = stated.statesContractTerms() ? CONTRACT_TERMS : 0;
+        out.u8(hasLaterTerms ? form + LATER_TERMS + settles + contract : form);
         if (form != DEFAULT_RATES) {
             out.varint(rates.longRate()).varint(rates.shortRate()).varint(rates.optionRate());
             out.varint(rates.moveDown()).varint(rates.moveUp()).varint(rates.addonRate());
@@ -232,6 +237,11 @@ public record Definition(
             writeOptional(stated.volatility(), out);
             writeOptional(stated.interestRate(), out);
             writeOptional(stated.dividendYield(), out);
+        }
+        if (contract != 0) {
+            out.bool(stated.style() != null).bool(stated.style() == ExerciseStyle.EUROPEAN);
+            writeOptional(stated.expiresAtNs(), out);
+            writeOptional(stated.maxQuietDays(), out);
         }
     }
 
@@ -256,7 +266,7 @@ public record Definition(
     private static RiskTerms readRisk(int form, ByteReader in, Names instruments) {
         String riskClass = readName(in, instruments).orElse(null);
         String group = in.string();
-        return new RiskTerms(
+        RiskTerms risk = new RiskTerms(
                 riskClass,
                 group.isEmpty() ? null : group,
                 readOptional(in),
@@ -265,6 +275,12 @@ public record Definition(
                 readOptional(in),
                 readOptional(in),
                 (form & SETTLES_AM) != 0 ? SettlementTime.AM : (form & SETTLES_PM) != 0 ? SettlementTime.PM : null);
+        if ((form & CONTRACT_TERMS) == 0) {
+            return risk;
+        }
+        boolean statesStyle = in.bool();
+        ExerciseStyle style = in.bool() ? ExerciseStyle.EUROPEAN : ExerciseStyle.AMERICAN;
+        return risk.then(RiskTerms.ofContract(statesStyle ? style : null, readOptional(in), readOptional(in)));
     }
 
     private static void writeOptional(@Nullable Long value, ByteWriter out) {

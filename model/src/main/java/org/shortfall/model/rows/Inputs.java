@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -60,7 +61,10 @@ final class Inputs {
                         stated(row, "volatility", rate),
                         stated(row, "interest_rate", rate),
                         stated(row, "yield", rate),
-                        stated(row, "settles", column -> row.choice(column, SettlementTime.values()))));
+                        stated(row, "settles", column -> row.choice(column, SettlementTime.values())),
+                        stated(row, "style", column -> row.choice(column, ExerciseStyle.values())),
+                        stated(row, "expires_at", row::timeNsOrNow),
+                        stated(row, "max_quiet", column -> Decimals.of(column, row.count(column)))));
     }
 
     static Scenarios scenarios(Fields row) {

@@ -12,7 +12,8 @@ public enum RowKind implements Layout {
             "instrument",
             "kind price multiplier underlying strike expiry contract_margin long_rate short_rate option_rate move_down move_up"
                     + " liquid_quantity addon_rate max_move currency feed deliverable"
-                    + " leverage class group offset spread_margin volatility interest_rate yield settles"),
+                    + " leverage class group offset spread_margin volatility interest_rate yield settles style"
+                    + " expires_at max_quiet"),
     SCENARIOS(Inputs::scenarios, "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5", "underlying_price"),
     ACCOUNTS(Inputs::account, "account", "method cash house_multiplier"),
     POSITIONS(Inputs::position, "account instrument quantity", "book side price"),

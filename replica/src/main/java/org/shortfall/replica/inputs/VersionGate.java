@@ -1,0 +1,54 @@
+package org.shortfall.replica.inputs;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Version;
+import org.shortfall.model.VersionedInputs;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.replica.peers.MemberVersions;
+
+/** During a rolling upgrade, keeps out of the journal what a replica of the previous release could not read. */
+public final class VersionGate {
+    private VersionGate() {}
+
+    /**
+     * The body without the fields that the active version neither has nor needs. A shard below the least version is about
+     * to activate another, so its inputs keep their fields and wait.
+     */
+    public static Body fitted(Body body, Version active) {
+        if (active == Version.CURRENT || !active.has(MemberVersions.LEAST) || !(body instanceof Records records)) {
+            return body;
+        }
+        return new Records(
+                records.requestId(),
+                records.stamp(),
+                records.toCarry(),
+                records.inputs().stream()
+                        .map(input -> VersionedInputs.asIn(active, input))
+                        .toList(),
+                records.turnedDown());
+    }
+
+    /** Null if the body may be journaled. The caller can send a refused one again once the upgrade has ended. */
+    public static @Nullable Failure refusalOf(Body body, Version active) {
+        if (active == Version.CURRENT) {
+            return null;
+        }
+        Version needed = switch (body) {
+            case Carried carried -> carried.version();
+            case Records records ->
+                records.inputs().stream()
+                        .map(VersionedInputs::neededBy)
+                        .max(Comparator.naturalOrder())
+                        .orElse(active);
+            default -> active;
+        };
+        return active.has(needed) || MemberVersions.LEAST.has(needed)
+                ? null
+                : Failure.unavailable("this input needs version " + needed.number()
+                        + " of the rules, which takes effect once all three nodes of the shard have it");
+    }
+}
