@@ -90,7 +90,8 @@ class Site(Cluster):
             text = text if self.tls else text.replace("tls = true", "tls = false")
             for sender, more in self.sessions.items():
                 source = "" if "source =" in more else 'source = "venue"\n'
-                text += f'\n[[fix_sessions]]\n{source}sender_comp_id = "{sender}"\n{more}\n'
+                stated = "".join(f"{key} = {value}\n" for key, value in (("resends", "true"), ("hours", '"none"')) if f"{key} =" not in more)
+                text += f'\n[[fix_sessions]]\n{source}sender_comp_id = "{sender}"\n{stated}{more}\n'
             settings.write_text(text)
             self.nodes = {n["name"]: n for n in tomllib.loads(text)["nodes"]}
             self.secret = (self.folder / "admin.token").read_text().strip()

@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
@@ -32,13 +33,63 @@ final class FixSessionCommand extends Subcommand {
     @Option(names = "--fix-version", paramLabel = "V", description = "4.2 or 4.4. Default: ${DEFAULT-VALUE}.")
     private String version = FixSession.DEFAULT_VERSION;
 
+    @Option(
+            names = "--resends",
+            required = true,
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Whether the counterparty resends reports when it is asked for them.")
+    private boolean resends;
+
+    @Option(
+            names = "--hours",
+            required = true,
+            paramLabel = "HOURS",
+            description = "When it must be logged on: such as 'Mon-Fri 09:30-16:00 America/New_York', always or none.")
+    private String hours;
+
+    @Option(
+            names = "--holidays",
+            split = ",(?=\\d{4}-)",
+            splitSynopsisLabel = ",",
+            paramLabel = "DATE",
+            description = "The days on which it is closed, or short days such as '2027-11-26 09:30-13:00'.")
+    private @Nullable List<String> holidays;
+
+    @Option(
+            names = "--copy",
+            paramLabel = "NAME",
+            description = "Which copy of the source's reports this is, if there are several. Default: "
+                    + FixSession.DEFAULT_COPY + ".")
+    private @Nullable String copy;
+
+    @Option(
+            names = "--accounts",
+            split = ",",
+            paramLabel = "ACCOUNT",
+            description = "The accounts that trade there, which a gap flags. PREFIX* names many. Default: all.")
+    private @Nullable List<String> accounts;
+
+    @Option(
+            names = "--spreads",
+            paramLabel = "FORM",
+            description = "How it reports a multileg trade: legs, summaries or both.")
+    private @Nullable String spreads;
+
+    @Option(
+            names = "--monthly-options",
+            description = "An option that is named by a month alone is that month's standard expiry.")
+    private @Nullable Boolean monthlyOptions;
+
     @ArgGroup(exclusive = false, heading = "To dial a counterparty that does not connect by itself:%n")
     private @Nullable DialOptions dialOptions;
 
     @Override
     protected void run() {
         ClusterFolder folder = cluster.open();
-        FixSession session = new FixSession(source, version, sender, target, null, null, null, null, null);
+        FixSession session = new FixSession(source, version, sender, target, null, null, null, null, null)
+                .withDelivery(copy, resends, hours, holidays, accounts)
+                .withReports(spreads, monthlyOptions);
         FixDial dial = dialOptions == null ? null : dialOptions.toDial(folder);
         ClusterFolder.save(folder.path(), folder.config().withFixSession(session.withDial(dial)));
         if (dial == null) {

@@ -96,7 +96,15 @@ class DarkDropCopyIT {
     private void open(Path folder) throws Exception {
         figures = new DayFigures(FILES.resolve("figures.md"));
         cluster = closedAtTheEnd(new UpCluster(folder, 2));
-        cluster.output("fix-session", SESSION.source(), "--sender", SESSION.senderCompId());
+        cluster.output(
+                "fix-session",
+                SESSION.source(),
+                "--sender",
+                SESSION.senderCompId(),
+                "--resends",
+                "true",
+                "--hours",
+                "none");
         wan = closedAtTheEnd(WanProxy.start(ClusterFolder.open(cluster.path), WanProfile.KESTREL));
         assertThat(wan.folder().config().shardOf("FUND"))
                 .isNotEqualTo(wan.folder().config().shardOf("BEAR"));

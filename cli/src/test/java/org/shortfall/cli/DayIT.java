@@ -107,6 +107,8 @@ class DayIT {
             cluster.output(
                     "fix-session",
                     session.source(),
+                    "--resends=true",
+                    "--hours=none",
                     "--sender",
                     session.senderCompId(),
                     "--fix-version",

@@ -35,13 +35,15 @@ class DropCopyIT {
     @BeforeAll
     static void start() throws Exception {
         nodes = new UpCluster(folder, 1);
-        nodes.output("fix-session", "old", "--sender", "OLD", "--fix-version", "4.2");
-        nodes.output("fix-session", "new", "--sender", "NEW");
+        nodes.output("fix-session", "old", "--resends=true", "--hours=none", "--sender", "OLD", "--fix-version", "4.2");
+        nodes.output("fix-session", "new", "--resends=true", "--hours=none", "--sender", "NEW");
         Path password = Files.writeString(nodes.path.resolve("exchange.password"), "sesame");
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             nodes.output(
                     "fix-session",
                     "exchange",
+                    "--resends=true",
+                    "--hours=none",
                     "--sender",
                     "EXCHANGE",
                     "--host",

@@ -6,10 +6,14 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.SessionHours;
 
 /**
  * A FIX drop copy. Every node accepts it on its FIX port, unless the cluster dials the counterparty.
@@ -24,6 +28,13 @@ import org.shortfall.model.Limits;
  * @param dictionary has no effect, as reports are read without one. Older configurations may have it
  * @param priceScale what the counterparty's prices are multiplied by, if not 1
  * @param priceScales the same by symbol, in preference to {@code priceScale}
+ * @param copy which copy of the source's reports it belongs to, if the counterparty sends several. The sessions of one
+ *     copy together carry every report
+ * @param resends whether the counterparty resends reports when asked. If that is not stated, it must prove it each time
+ * @param hours when the counterparty must be logged on, as {@link SessionHours} reads it. If that is not stated, always
+ * @param accounts the only accounts that trade on it, if that is known. A name that ends in {@code *} is a prefix
+ * @param spreads the form in which it reports a multileg trade: {@code legs}, {@code summaries} or {@code both}
+ * @param monthlyOptions whether an option that is named by a month alone is that month's standard expiry
  * @param dial how to reach a counterparty that waits to be called
  */
 public record FixSession(
@@ -38,9 +49,27 @@ public record FixSession(
         @Nullable String dictionary,
         @Nullable BigDecimal priceScale,
         @Nullable Map<String, BigDecimal> priceScales,
+        @Nullable String copy,
+        @Nullable Boolean resends,
+        @Nullable String hours,
+        @Nullable List<String> holidays,
+        @Nullable List<String> accounts,
+        @Nullable String spreads,
+        @Nullable Boolean monthlyOptions,
         @Nullable FixDial dial) {
     public static final String DEFAULT_VERSION = "4.4";
     public static final String DEFAULT_TARGET = "SHORTFALL";
+    public static final String DEFAULT_COPY = "main";
+
+    /** Every shard journals the lists. */
+    private static final int MOST_LISTED = 10_000;
+
+    /** The values of {@code spreads}. */
+    public enum SpreadForm {
+        LEGS,
+        SUMMARIES,
+        BOTH
+    }
 
     public FixSession {
         Checks.require(source != null, "a FIX session has no source");
@@ -63,9 +92,82 @@ public record FixSession(
         Checks.require(
                 priceScales == null || priceScales.values().stream().allMatch(scale -> scale.signum() > 0),
                 label + "'s price_scales are not all positive");
+        if (copy != null) {
+            Limits.name(label + "'s copy", copy);
+        }
+        checkHours(label, hours, requireNonNullElse(holidays, List.of()));
+        if (accounts != null) {
+            Limits.whole("the number of " + label + "'s accounts", accounts.size(), 1, MOST_LISTED);
+            accounts.forEach(name -> Limits.name("each of " + label + "'s accounts", name));
+        }
+        Checks.require(
+                spreads == null || Set.of("legs", "summaries", "both").contains(spreads),
+                label + " has spreads '" + spreads + "', not legs, summaries or both");
     }
 
-    /** A session that is accepted, with prices that need no scaling. */
+    private static void checkHours(String label, @Nullable String hours, List<String> holidays) {
+        Limits.whole("the number of " + label + "'s holidays", holidays.size(), 0, MOST_LISTED);
+        try {
+            var _ = SessionHours.parse(requireNonNullElse(hours, SessionHours.ALWAYS), holidays);
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(label + "'s " + e.getMessage());
+        }
+    }
+
+    /** Empty if the session does not state it. */
+    public Optional<SpreadForm> spreadForm() {
+        return Optional.ofNullable(spreads).map(form -> SpreadForm.valueOf(form.toUpperCase(Locale.ROOT)));
+    }
+
+    public boolean hasMonthlyOptions() {
+        return Boolean.TRUE.equals(monthlyOptions);
+    }
+
+    public boolean isKnownToResend() {
+        return Boolean.TRUE.equals(resends);
+    }
+
+    public String copyName() {
+        return requireNonNullElse(copy, DEFAULT_COPY);
+    }
+
+    /** The only copy, from a counterparty that resends reports and keeps no schedule. */
+    public FixSession(
+            String source,
+            String fixVersion,
+            String senderCompId,
+            String targetCompId,
+            @Nullable String account,
+            @Nullable Integer instrumentTag,
+            @Nullable Integer bookTag,
+            @Nullable String timeZone,
+            @Nullable String dictionary,
+            @Nullable BigDecimal priceScale,
+            @Nullable Map<String, BigDecimal> priceScales,
+            @Nullable FixDial dial) {
+        this(
+                source,
+                fixVersion,
+                senderCompId,
+                targetCompId,
+                account,
+                instrumentTag,
+                bookTag,
+                timeZone,
+                dictionary,
+                priceScale,
+                priceScales,
+                null,
+                true,
+                SessionHours.NONE,
+                null,
+                null,
+                null,
+                null,
+                dial);
+    }
+
+    /** The same, for a session that is accepted, with prices that need no scaling. */
     public FixSession(
             String source,
             String fixVersion,
@@ -104,7 +206,65 @@ public record FixSession(
                 dictionary,
                 priceScale,
                 priceScales,
+                copy,
+                resends,
+                hours,
+                holidays,
+                accounts,
+                spreads,
+                monthlyOptions,
                 newDial);
+    }
+
+    public FixSession withDelivery(
+            @Nullable String newCopy,
+            @Nullable Boolean newResends,
+            @Nullable String newHours,
+            @Nullable List<String> newHolidays,
+            @Nullable List<String> newAccounts) {
+        return new FixSession(
+                source,
+                fixVersion,
+                senderCompId,
+                targetCompId,
+                account,
+                instrumentTag,
+                bookTag,
+                timeZone,
+                dictionary,
+                priceScale,
+                priceScales,
+                newCopy,
+                newResends,
+                newHours,
+                newHolidays,
+                newAccounts,
+                spreads,
+                monthlyOptions,
+                dial);
+    }
+
+    public FixSession withReports(@Nullable String newSpreads, @Nullable Boolean newMonthlyOptions) {
+        return new FixSession(
+                source,
+                fixVersion,
+                senderCompId,
+                targetCompId,
+                account,
+                instrumentTag,
+                bookTag,
+                timeZone,
+                dictionary,
+                priceScale,
+                priceScales,
+                copy,
+                resends,
+                hours,
+                holidays,
+                accounts,
+                newSpreads,
+                newMonthlyOptions,
+                dial);
     }
 
     public static FixSession of(String source, String fixVersion, String senderCompId) {

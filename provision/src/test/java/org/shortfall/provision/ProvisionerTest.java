@@ -60,7 +60,16 @@ class ProvisionerTest {
     @Test
     void aTopologyMayListFixSessions() throws IOException {
         String session = "[[fix_sessions]]\nsource = 'nyse'\nsender_comp_id = 'NYSEDC'\nfix_version = 4.2\n";
-        assertThat(read(TOPOLOGY + session).fixSessions()).containsExactly(FixSession.of("nyse", "4.2", "NYSEDC"));
+        assertThat(read(TOPOLOGY + session).fixSessions())
+                .containsExactly(FixSession.of("nyse", "4.2", "NYSEDC").withDelivery(null, null, null, null, null));
+        String stated =
+                session + "copy = 'b'\nresends = false\nhours = 'Mon 09:30-16:00 UTC'\nholidays = [2027-01-18]\n"
+                        + "accounts = ['A*']\nspreads = 'legs'\nmonthly_options = true\n";
+        assertThat(read(TOPOLOGY + stated).fixSessions())
+                .containsExactly(FixSession.of("nyse", "4.2", "NYSEDC")
+                        .withDelivery("b", false, "Mon 09:30-16:00 UTC", List.of("2027-01-18"), List.of("A*"))
+                        .withReports("legs", true));
+        assertThatThrownBy(() -> read(TOPOLOGY + stated.replace(" UTC", ""))).hasMessageContaining("nyse's hours");
         assertThatThrownBy(() -> read(TOPOLOGY + session + session)).hasMessageContaining("listed twice");
         assertThatThrownBy(() -> read(TOPOLOGY + session.replace("4.2", "5.0"))).hasMessageContaining("not 4.2 or 4.4");
     }
