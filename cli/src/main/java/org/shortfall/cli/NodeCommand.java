@@ -30,6 +30,9 @@ final class NodeCommand extends Subcommand {
     @Mixin
     private ClusterOption cluster;
 
+    @Mixin
+    private UpgradeOption upgrade = new UpgradeOption();
+
     @Option(names = "--stop-with", paramLabel = "PID", description = "Stop when this process has ended.")
     private @Nullable Long ownerPid;
 
@@ -50,7 +53,7 @@ final class NodeCommand extends Subcommand {
         }
         QueuedLog log = new QueuedLog(System.err);
         System.setErr(log.asPrintStream());
-        try (Node node = Node.start(cluster.open(), name)) {
+        try (Node node = Node.start(cluster.open(), name, upgrade.isGiven())) {
             stopWithOthers(node, log);
             rehearseCrash();
             boolean runsOn;

@@ -15,10 +15,14 @@ import org.shortfall.commands.Launcher;
  * @param relay passes its log on, a line at a time, under its name
  */
 record StartedNode(String name, Process process, Thread relay) {
-    static StartedNode start(ClusterFolder folder, String name, PrintWriter log) throws IOException {
+    static StartedNode start(ClusterFolder folder, String name, boolean mayUpgrade, PrintWriter log)
+            throws IOException {
         List<String> command = new ArrayList<>(Launcher.commandPrefix());
         String ownPid = Long.toString(ProcessHandle.current().pid());
         command.addAll(List.of("node", name, "--cluster", folder.path().toString(), "--stop-with", ownPid));
+        if (mayUpgrade) {
+            command.add(UpgradeOption.NAME);
+        }
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         Thread relay = Thread.ofPlatform().daemon().start(() -> {
             process.inputReader(StandardCharsets.UTF_8).lines().forEach(line -> log.println(name + " | " + line));

@@ -25,6 +25,9 @@ final class UpCommand extends Subcommand {
     @Mixin
     private ClusterOption cluster = new ClusterOption();
 
+    @Mixin
+    private UpgradeOption upgrade = new UpgradeOption();
+
     private final List<StartedNode> nodes = new CopyOnWriteArrayList<>();
     private volatile boolean stopping;
 
@@ -66,7 +69,7 @@ final class UpCommand extends Subcommand {
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopAll, "stop"));
         for (NodeConfig node : down) {
-            StartedNode started = StartedNode.start(folder, node.name(), err());
+            StartedNode started = StartedNode.start(folder, node.name(), upgrade.isGiven(), err());
             nodes.add(started);
             out().println(node.name() + "  pid " + started.process().pid() + "  "
                     + folder.config().url(node));

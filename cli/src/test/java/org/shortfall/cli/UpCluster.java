@@ -39,14 +39,14 @@ final class UpCluster implements AutoCloseable {
         this.shards = shards;
     }
 
-    void up() throws Exception {
-        startUp();
+    void up(String... options) throws Exception {
+        startUp(options);
         awaitUp();
     }
 
     /** Starts the nodes that are not running. */
-    void startUp() throws IOException {
-        up = start("up.log", "up");
+    void startUp(String... options) throws IOException {
+        up = start("up.log", followedBy(new Object[] {"up"}, (Object[]) options));
     }
 
     void awaitUp() throws Exception {

@@ -35,7 +35,7 @@ import org.shortfall.provision.Topologies;
 import quickfix.Message;
 import quickfix.field.MsgType;
 
-/** This build's nodes on a folder that each release wrote, with no step by an operator. See the README beside it. */
+/** This build's nodes on a folder that each release wrote. See the README beside it. */
 @Timeout(240)
 class UpgradeIT {
     private static final Path RELEASES = Shell.ROOT.resolve("cli/src/test/resources/released-cluster");
@@ -59,7 +59,12 @@ class UpgradeIT {
         try (UpCluster unpacked = new UpCluster(scratch, unpack(release, scratch.resolve("cluster")), 2)) {
             cluster = unpacked;
             folder = ClusterFolder.open(cluster.path);
-            cluster.up();
+            if (version.compareTo("0.5.0") < 0) {
+                assertThat(cluster.run("node", "a1").err()).contains("opens only with --upgrade");
+                cluster.up("--upgrade");
+            } else {
+                cluster.up();
+            }
             assertThat(folder.jvmOptions(folder.config().node("a1"))).content().contains("share this host");
             try (DaySite opened = new DaySite(folder, "b")) {
                 site = opened;

@@ -43,6 +43,21 @@ class VersionsTest {
     }
 
     @Test
+    void aSnapshotKeepsTheVersionThatTheShardWasUpgradedFrom() {
+        Rig.Saved fromFourth = upgradedFrom(Version.V4);
+
+        assertThat(fromFourth.hash).isNotEqualTo(upgradedFrom(Version.V3).hash);
+        assertThat(Rig.restored(fromFourth.chunks, 2, 1).snapshot().hash).isEqualTo(fromFourth.hash);
+    }
+
+    private static Rig.Saved upgradedFrom(Version version) {
+        Rig rig = new Rig(1, 1, version);
+        rig.apply(account("A", 5));
+        rig.apply(new Activation(Version.V6));
+        return rig.snapshot();
+    }
+
+    @Test
     void aKindOfInputIsRefusedUntilItsVersionIsActive() {
         Rig rig = new Rig(1, 1, Version.V1);
         AccountChange change = new AccountChange("A", Method.PORTFOLIO, null);

@@ -24,6 +24,7 @@ public enum RuleChange {
     // FIX reports.
 
     // Recovery and upgrades.
+    UPGRADES_ARE_RECORDED(V6, "A shard records when it took version 6, and which version it had until then."),
 
     // The option model.
 

@@ -22,6 +22,7 @@ import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.ForkCopy;
 import org.shortfall.storage.History;
+import org.shortfall.storage.OldRelease;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
 import org.slf4j.Logger;
@@ -42,8 +43,20 @@ final class DataFolders {
         ChildFolder.initialise(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node));
     }
 
-    /** For a forked shard's node, it first waits for the parent's state. */
-    static DataFolder open(ClusterFolder cluster, NodeConfig node) {
+    /**
+     * For a forked shard's node, it first waits for the parent's state.
+     *
+     * @param mayUpgrade whether an operator has asked to open a folder that an {@link OldRelease} last ran
+     */
+    static DataFolder open(ClusterFolder cluster, NodeConfig node, boolean mayUpgrade) {
+        boolean isOld = OldRelease.lastRan(FileDisk.open(cluster.dataFolder(node)));
+        if (isOld && !mayUpgrade) {
+            throw needsUpgrade(cluster.dataFolder(node));
+        } else if (mayUpgrade && !isOld) {
+            LOG.warn(
+                    "{} needs no --upgrade. Remove the option, which would let an old copy of its folder pass for current",
+                    node.name());
+        }
         ChildFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node))
                 .ifPresent(child -> {
                     try (child) {
@@ -61,8 +74,25 @@ final class DataFolders {
         Consumer<String> events = event -> LOG.error("{} {}", node.name(), event);
         DataFolder folder =
                 DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options, events);
-        folder.keepHighWaterIn(FileDisk.open(cluster.path()), events);
-        return folder;
+        try {
+            if (isOld) {
+                folder.markUpgraded();
+            }
+            folder.keepHighWaterIn(FileDisk.open(cluster.path()));
+            return folder;
+        } catch (RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    private static StorageException needsUpgrade(Path folder) {
+        return new StorageException("""
+            %s was last run by release 0.4.0 or earlier, and opens only with --upgrade. Nothing has been changed.
+            Under the old release, first have every FIX venue log out, let any reshard finish, and book the day's statement. \
+            Then stop all nodes, and start each one once with --upgrade. Afterwards, load the corporate actions again, \
+            replace the tokens that name no source or feed, and take new backups.
+            If this folder is an old copy and the node has run since, do not upgrade it: empty it, and the node rebuilds from its peers.""".formatted(folder));
     }
 
     /** Gives the empty folder of a forked shard's node its parent's state, if that can be had now. */

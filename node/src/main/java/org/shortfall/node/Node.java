@@ -39,13 +39,13 @@ public final class Node implements AutoCloseable {
     private volatile ClusterFolder cluster;
     private volatile RunningReplica running;
 
-    private Node(ClusterFolder cluster, NodeConfig config) {
+    private Node(ClusterFolder cluster, NodeConfig config, boolean mayUpgrade) {
         this.cluster = cluster;
         this.config = config;
         disputes = new Disputes(cluster.config().memberNumber(config));
         // The replay can find damage, and ask for a rebuild, before the replica's constructor has returned.
         synchronized (this) {
-            running = startReplica();
+            running = startReplica(mayUpgrade);
         }
         certificateExpiry = Tls.expiry(cluster, config);
         certificates = new CertificateWatch(certificateExpiry);
@@ -74,10 +74,15 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens. With a missing or empty data folder it rebuilds from its peers. */
     public static Node start(ClusterFolder cluster, String name) {
+        return start(cluster, name, false);
+    }
+
+    /** With {@code mayUpgrade}, it also opens a folder that release 0.4.0 or an earlier one last ran. */
+    public static Node start(ClusterFolder cluster, String name, boolean mayUpgrade) {
         JvmHeap.requireMeasurable(ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .map(GarbageCollectorMXBean::getName)
                 .toList());
-        return new Node(cluster, cluster.config().node(name));
+        return new Node(cluster, cluster.config().node(name), mayUpgrade);
     }
 
     /** Admits the cluster's admin token, and those in this node's journal. */
@@ -146,10 +151,11 @@ public final class Node implements AutoCloseable {
         return String.valueOf(fault instanceof IllegalStateException ? fault.getMessage() : fault);
     }
 
-    private RunningReplica startReplica() {
+    private RunningReplica startReplica(boolean mayUpgrade) {
         return new RunningReplica(
                 cluster,
                 config,
+                mayUpgrade,
                 disputes,
                 this::fail,
                 reason -> rebuildSoon(reason, () -> {}),
@@ -173,7 +179,7 @@ public final class Node implements AutoCloseable {
             running.close();
             whileStopped.run();
             rebuilding.set(false);
-            running = startReplica();
+            running = startReplica(false);
         }
     }
 

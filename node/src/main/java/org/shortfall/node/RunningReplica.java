@@ -43,13 +43,14 @@ final class RunningReplica implements AutoCloseable {
     RunningReplica(
             ClusterFolder cluster,
             NodeConfig node,
+            boolean mayUpgrade,
             Disputes disputes,
             Consumer<Throwable> onFailure,
             Consumer<String> onDiverged,
             Runnable fetchFromParent) {
         this.fetchFromParent = fetchFromParent;
         try {
-            DataFolder folder = opened.keep(DataFolders.open(cluster, node));
+            DataFolder folder = opened.keep(DataFolders.open(cluster, node, mayUpgrade));
             loop = opened.keep(new NetworkLoop(node.name() + "-sequencer"));
             threads = new StageThreads(node.name(), onFailure);
             Sizing sizing = Sizing.of(cluster.config(), node);

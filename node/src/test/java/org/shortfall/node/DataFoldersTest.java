@@ -27,7 +27,7 @@ class DataFoldersTest {
         ClusterFolder cluster = Provisioner.create(dir, Topologies.local(1, Topologies.DEFAULT_BASE_PORT, false));
         NodeConfig node = cluster.config().node("a1");
         DataFolders.initialise(cluster, node);
-        try (DataFolder folder = DataFolders.open(cluster, node)) {
+        try (DataFolder folder = DataFolders.open(cluster, node, false)) {
             Supplier<Audit> history = DataFolders.history(cluster, node, folder);
             AtomicBoolean isOver = new AtomicBoolean();
             CompletableFuture<Void> reads = CompletableFuture.runAsync(() -> {
@@ -58,7 +58,7 @@ class DataFoldersTest {
         Files.delete(cluster.dataFolder(deleted).resolve("identity"));
 
         for (NodeConfig node : List.of(emptied, deleted)) {
-            try (DataFolder folder = DataFolders.open(cluster, node)) {
+            try (DataFolder folder = DataFolders.open(cluster, node, false)) {
                 assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
             }
             assertThat(cluster.dataFolder(node).resolve("damaged")).isDirectoryContaining("glob:**/journal-*");

@@ -192,7 +192,8 @@ public final class Replica {
 
         long boot = random.nextLong() | 1;
         admission = new Admission(settings.windowBytes(), clock.monotonicNs());
-        versions = new MemberVersions(self, Version.CURRENT, MemberVersions.LEAST);
+        versions = new MemberVersions(
+                self, Version.CURRENT, folder.isUpgraded() ? MemberVersions.LEAST_AFTER_UPGRADE : MemberVersions.LEAST);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
                 stages.prices(),
@@ -489,14 +490,15 @@ public final class Replica {
 
     /**
      * A node can win an election before it has its peers' clocks, and its own may be the wrong one. Nothing is dated before a
-     * term's first epoch, so that waits for them.
+     * term's first epoch, so that waits for them. A new shard's first epoch also waits for their versions, so that the shard
+     * begins with the latest rules.
      */
     private int forDesk(int leader) {
-        boolean awaitsClocks = leader == self
+        boolean awaitsPeers = leader == self
                 && desksLeader != self
-                && desk.agreedClock().settledNs().isEmpty()
+                && (desk.agreedClock().settledNs().isEmpty() || (position() == 0 && !versions.haveAllReported()))
                 && clock.monotonicNs() - peerMetAtNs < CLOCKS_COME_WITHIN_NS;
-        return awaitsClocks ? Sequencer.NOBODY : leader;
+        return awaitsPeers ? Sequencer.NOBODY : leader;
     }
 
     private void onDurable(long writeNumber) {

@@ -41,6 +41,10 @@ final class BackupMarker {
         }
     }
 
+    static boolean isIn(Disk disk) {
+        return disk.exists(NAME);
+    }
+
     static boolean isUntraced(Disk disk) {
         return disk.exists(UNTRACED);
     }

@@ -98,8 +98,17 @@ public final class DataFolder implements AutoCloseable {
     }
 
     /** Call before the journal is recovered. A file in that other folder then shows if this one is ever replaced by an older copy. */
-    public void keepHighWaterIn(Disk outside, Consumer<String> events) {
-        highWater = new HighWater(disk, outside, IdentityFile.read(disk).identity(), events);
+    public void keepHighWaterIn(Disk outside) {
+        highWater = new HighWater(disk, outside, IdentityFile.read(disk).identity());
+    }
+
+    /** Records that an operator has upgraded this folder from an {@link OldRelease}. */
+    public void markUpgraded() {
+        OldRelease.markUpgraded(disk);
+    }
+
+    public boolean isUpgraded() {
+        return OldRelease.isUpgraded(disk);
     }
 
     /** Whether it is a copy from a release whose recoveries left no trace, and has not been repaired since. */

@@ -7,7 +7,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file has the note in two pages, so that one bad sector loses nothing. A power cut can garble both, as they are not synced. So a
  * third page is written only at a start.
+ *
+ * <p>A node that can't keep the note stops, because it could not tell an old copy from the current folder.
  */
 final class HighWater implements AutoCloseable {
     /**
@@ -44,32 +45,33 @@ final class HighWater implements AutoCloseable {
     private final Disk data;
     private final Disk outside;
     private final byte[] owner;
-    private final Consumer<String> events;
+    private final String name;
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
     private final ByteBuffer twoNotes = ByteBuffer.allocate(Block.BYTES + NOTE_BYTES);
-    private @Nullable DiskFile file;
+    private final DiskFile file;
     private @Nullable Mark found;
-    private boolean wasRead;
     private long start;
 
-    HighWater(Disk data, Disk outside, FolderIdentity identity, Consumer<String> events) {
+    HighWater(Disk data, Disk outside, FolderIdentity identity) {
         this.data = data;
         this.outside = outside;
         this.owner = identity.toString().getBytes(UTF_8);
-        this.events = events;
-        String name = identity.node() + ".high-water";
+        name = identity.node() + ".high-water";
         try {
-            DiskFile opened = outside.exists(name) ? outside.open(name) : outside.create(name);
-            file = opened;
+            file = outside.exists(name) ? outside.open(name) : outside.create(name);
+        } catch (StorageException e) {
+            throw explain(e);
+        }
+        try {
             for (int at = 0; found == null && at <= START_PAGE_AT; at += Block.BYTES) {
-                opened.read(at, note.clear());
+                file.read(at, note.clear());
                 if (!note.hasRemaining() && note.getInt(FIGURES_BYTES) == checksum()) {
                     found = new Mark(note.getLong(0), note.getLong(Long.BYTES), note.getLong(2 * Long.BYTES));
                 }
             }
-            wasRead = true;
         } catch (StorageException e) {
-            giveUp(e);
+            file.close();
+            throw explain(e);
         }
     }
 
@@ -98,7 +100,7 @@ final class HighWater implements AutoCloseable {
     /** Whether the node has been further than a journal that ends here, or may have been, in another folder or on another machine. */
     boolean mayBePast(Journal.Start end) {
         return found == null
-                ? wasRead && folderIds().getFirst() != NEVER_NOTED
+                ? folderIds().getFirst() != NEVER_NOTED
                 : !folderIds().contains(found.start) || found.isPast(end);
     }
 
@@ -111,20 +113,16 @@ final class HighWater implements AutoCloseable {
                 found != null && folderIds().contains(found.start)
                         ? found
                         : new Mark(folderIds().getFirst(), 0, 0));
-        if (file != null) {
-            long next = new SecureRandom().nextLong(1, MOST_ID);
-            nameStartsFile(next + "-" + start);
-            noteDurably(new Mark(next, 0, 0));
-        }
-        if (file != null || !wasStarted(data)) {
-            nameStartsFile(Long.toString(start));
-        }
+        long next = new SecureRandom().nextLong(1, MOST_ID);
+        nameStartsFile(next + "-" + start);
+        noteDurably(new Mark(next, 0, 0));
+        nameStartsFile(Long.toString(start));
     }
 
     private void nameStartsFile(String ids) {
         startsFile(data)
                 .ifPresentOrElse(
-                        name -> data.rename(name.group(), "starts-" + ids),
+                        old -> data.rename(old.group(), "starts-" + ids),
                         () -> data.create("starts-" + ids).close());
         data.syncFolder();
     }
@@ -132,37 +130,29 @@ final class HighWater implements AutoCloseable {
     private void noteDurably(Mark mark) {
         start = mark.start;
         onSynced(mark.segment, mark.place);
-        if (file != null) {
-            try {
-                file.sync();
-                file.write(START_PAGE_AT, note.clear());
-                file.sync();
-                outside.syncFolder();
-            } catch (StorageException e) {
-                giveUp(e);
-            }
+        try {
+            file.sync();
+            file.write(START_PAGE_AT, note.clear());
+            file.sync();
+            outside.syncFolder();
+        } catch (StorageException e) {
+            throw explain(e);
         }
     }
 
     void onSynced(long segment, long place) {
-        if (file != null) {
-            note.clear().putLong(start).putLong(segment).putLong(place);
-            note.putInt(checksum());
-            try {
-                file.write(0, twoNotes.clear().put(0, note.array()).put(Block.BYTES, note.array()));
-            } catch (StorageException e) {
-                giveUp(e);
-            }
+        note.clear().putLong(start).putLong(segment).putLong(place);
+        note.putInt(checksum());
+        try {
+            file.write(0, twoNotes.clear().put(0, note.array()).put(Block.BYTES, note.array()));
+        } catch (StorageException e) {
+            throw explain(e);
         }
     }
 
     @Override
     public void close() {
-        DiskFile open = file;
-        file = null;
-        if (open != null) {
-            open.close();
-        }
+        file.close();
     }
 
     private int checksum() {
@@ -172,12 +162,10 @@ final class HighWater implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    private void giveUp(StorageException failure) {
-        events.accept("may not notice if its data folder is replaced by an older copy: " + failure.getMessage());
-        try {
-            close();
-        } catch (StorageException _) {
-            // It has been reported.
-        }
+    private StorageException explain(StorageException failure) {
+        return new StorageException(
+                "A node must be able to read and write %s in %s, or it could not tell if its data folder were replaced by an older copy: %s"
+                        .formatted(name, outside, failure.getMessage()),
+                failure);
     }
 }

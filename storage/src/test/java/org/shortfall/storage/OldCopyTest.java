@@ -135,7 +135,7 @@ class OldCopyTest {
                     }
                     return method.invoke(folder, arguments);
                 });
-        try (HighWater note = new HighWater(dying, FileDisk.open(machine), TestNode.IDENTITY, _ -> {})) {
+        try (HighWater note = new HighWater(dying, FileDisk.open(machine), TestNode.IDENTITY)) {
             assertThat(catchThrowable(note::begin)).hasMessage("killed");
         }
         requireDamagedUntilRecorded(machine, false);
@@ -150,17 +150,36 @@ class OldCopyTest {
     }
 
     @Test
-    void aMarkThatIsPartlyDamagedOrCannotBeKeptStopsNothing() throws IOException {
+    void aNoteThatIsPartlyDamagedStopsNothing() {
         run(data, machine, 3);
         for (int[] pages : new int[][] {{0}, {1}, {2}, {0, 1}}) {
             garble(pages);
             assertThat(run(data, machine, 3)).isEqualTo(Condition.CLEAN);
         }
+    }
+
+    @Test
+    void aNodeThatCannotOpenItsNoteDoesNotStart() throws IOException {
+        run(data, machine, 3);
         Files.createDirectory(newMachine.resolve("a1.high-water"));
-        try (TestNode node = start(data, newMachine)) {
-            node.write(3);
-            assertThat(node.events).singleElement().asString().contains("a1.high-water");
+
+        assertThat(catchThrowable(() -> run(data, newMachine, 0)))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("must be able to read and write a1.high-water");
+    }
+
+    @Test
+    void onlyAFolderThatRanWithNoNoteIsFromAnOldRelease(@TempDir Path backup) {
+        assertThat(OldRelease.lastRan(FileDisk.open(data))).isFalse();
+        try (TestNode old = new TestNode(FileDisk.open(data), SMALL)) {
+            old.write(3);
         }
+        assertThat(OldRelease.lastRan(FileDisk.open(data))).isTrue();
+
+        run(data, machine, 1);
+        Backup.copy(data, backup, history -> history);
+        assertThat(OldRelease.lastRan(FileDisk.open(data))).isFalse();
+        assertThat(OldRelease.lastRan(FileDisk.open(backup))).isFalse();
     }
 
     @Test
@@ -209,7 +228,7 @@ class OldCopyTest {
         run(data, machine, 3);
         copyFiles(data, copy);
         try (DataFolder folder = DataFolder.open(FileDisk.open(copy), TestNode.IDENTITY, SMALL, _ -> {})) {
-            folder.keepHighWaterIn(FileDisk.open(newMachine), _ -> {});
+            folder.keepHighWaterIn(FileDisk.open(newMachine));
         }
         requireDamagedUntilRecorded(newMachine, false);
     }

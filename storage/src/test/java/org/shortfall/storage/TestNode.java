@@ -47,7 +47,7 @@ final class TestNode implements AutoCloseable {
     TestNode(Disk disk, StorageOptions options, Disk outside) {
         folder = DataFolder.open(disk, IDENTITY, options, events::add);
         if (outside != null) {
-            folder.keepHighWaterIn(outside, events::add);
+            folder.keepHighWaterIn(outside);
         }
         folder.archiveOn(Runnable::run, _ -> {}, failure -> {
             throw failure;

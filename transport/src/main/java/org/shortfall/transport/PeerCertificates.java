@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
@@ -13,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.DurableFiles;
 import org.shortfall.cluster.NodeConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,15 +68,8 @@ final class PeerCertificates {
         String lines = newest.entrySet().stream()
                 .map(peer -> peer.getKey() + " " + peer.getValue() + "\n")
                 .collect(Collectors.joining());
-        Path next = file.resolveSibling(file.getFileName() + ".next");
         try {
-            Files.writeString(
-                    next,
-                    lines,
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.DSYNC);
-            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replace(file, lines);
         } catch (IOException e) {
             LOG.warn(
                     "Can't write {}, so after a restart a peer's replaced certificate may work: {}",

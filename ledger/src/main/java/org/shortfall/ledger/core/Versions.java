@@ -2,6 +2,8 @@ package org.shortfall.ledger.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -14,10 +16,22 @@ import org.shortfall.protocol.ByteReader;
 public final class Versions implements Section {
     private record Migration(Version to, Runnable step) {}
 
+    /** How a shard that already had data came to version 6: the version that it had until then, and the journal's time. */
+    public record Upgrade(Version from, long timeNs) {
+        /**
+         * Whether release 0.4.0 or an earlier one last ran the shard. An operator has then confirmed with {@code --upgrade} that
+         * every venue had logged out, that no reshard was under way, and that the day's statement was booked.
+         */
+        public boolean skippedVersion5() {
+            return !from.has(Version.V5);
+        }
+    }
+
     private final TagCounter progress;
     private final Effects effects;
     private final List<Migration> migrations = new ArrayList<>();
     private volatile Version active = Version.V1;
+    private volatile @Nullable Upgrade upgrade;
 
     public Versions(TagCounter progress, Effects effects) {
         this.progress = progress;
@@ -35,6 +49,14 @@ public final class Versions implements Section {
 
     public boolean has(RuleChange change) {
         return active.has(change);
+    }
+
+    /**
+     * Empty before version 6, and in a cluster that began with it. It is set before the steps of {@link #onActivation} run, and a
+     * new shard inherits its parent's. Any thread may call it.
+     */
+    public Optional<Upgrade> upgrade() {
+        return Optional.ofNullable(upgrade);
     }
 
     public long position() {
@@ -58,6 +80,9 @@ public final class Versions implements Section {
         progress.dateByEntries();
         if (progress.position() > 0) {
             progress.nextInput();
+            if (version.has(RuleChange.UPGRADES_ARE_RECORDED) && !before.has(RuleChange.UPGRADES_ARE_RECORDED)) {
+                upgrade = new Upgrade(before, progress.timeNs());
+            }
         }
         // A migration expects the state of the version before its own, so none is skipped.
         for (Version next : Version.values()) {
@@ -82,11 +107,20 @@ public final class Versions implements Section {
     @Override
     public Items freeze() {
         int number = active.number();
-        return new Items(has(RuleChange.STORED_VERSION) ? 1 : 0, (out, _) -> out.varint(number));
+        Upgrade frozen = upgrade;
+        return new Items(has(RuleChange.STORED_VERSION) ? 1 : 0, (out, _) -> {
+            out.varint(number);
+            if (frozen != null) {
+                out.varint(frozen.from.number()).i64(frozen.timeNs);
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
         set(Activation.read(item).version());
+        if (item.remaining() > 0) {
+            upgrade = new Upgrade(Activation.read(item).version(), item.i64());
+        }
     }
 }

@@ -1,6 +1,7 @@
 package org.shortfall.replica.peers;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Version;
@@ -12,7 +13,14 @@ public final class MemberVersions {
     /** Every build that speaks this release's link protocol has it, and any other is turned away. */
     public static final Version LEAST = Version.V5;
 
+    /**
+     * An upgrade from release 0.4.0 or earlier replaces all nodes together. If a leader took a silent member for release 0.5.0 then, it
+     * would activate version 5 first, and the ledger would take the shard for one that 0.5.0 had run.
+     */
+    public static final Version LEAST_AFTER_UPGRADE = Version.V6;
+
     private final long[] numbers = new long[Settings.VOTERS];
+    private final BitSet reported = new BitSet();
     private final Version own;
     private volatile Version shared;
 
@@ -21,12 +29,17 @@ public final class MemberVersions {
         this.own = own;
         Arrays.fill(numbers, least.number());
         numbers[self] = own.number();
+        reported.set(self);
         shared = least;
     }
 
     /** Safe on any thread. */
     public Version shared() {
         return shared;
+    }
+
+    public boolean haveAllReported() {
+        return reported.cardinality() == Settings.VOTERS;
     }
 
     public byte[] report() {
@@ -36,6 +49,7 @@ public final class MemberVersions {
     /** Each report replaces the last, as a member may have gone back to an earlier build. */
     public void onReport(int member, byte[] report) {
         numbers[member] = Limits.whole("a member's version", new ByteReader(report).varint(), 1, Long.MAX_VALUE);
+        reported.set(member);
         shared = Version.numbered(Arrays.stream(numbers).min().orElseThrow()).orElseThrow();
     }
 }
