@@ -63,6 +63,11 @@ final class CsvOptions {
     private boolean exactIds;
 
     @Option(
+            names = "--ragged-rows",
+            description = "Rows differ in their number of cells, and no number has a comma outside quotes.")
+    private boolean raggedRows;
+
+    @Option(
             names = "--column",
             paramLabel = "OURS=THEIRS",
             description = "Read one of the file's columns as one of ours, such as quantity=Qty.")
@@ -119,7 +124,7 @@ final class CsvOptions {
     }
 
     Spelling spelling() {
-        return new Spelling(decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds);
+        return new Spelling(decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds, raggedRows);
     }
 
     CsvTable open(Path file, Layout layout, ShortfallClient cluster) {

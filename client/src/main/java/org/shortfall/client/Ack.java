@@ -35,6 +35,11 @@ public record Ack(
         return outcome == Outcome.DUPLICATE && !reason.isEmpty();
     }
 
+    /** It was refused only because a later input stands, such as a later price. Sending it again won't change that. */
+    public boolean isSuperseded() {
+        return outcome.isSuperseded(reason);
+    }
+
     /** Throws {@link InvalidInputException}, with the reason, if the input was refused. */
     public void requireNotRefused() {
         if (outcome == Outcome.REFUSED) {

@@ -18,6 +18,7 @@ public enum RuleChange {
     // Cash, dividends and settlements.
 
     // Openings and the times of inputs.
+    SUPERSEDED_PRICES(V6, "A price that a later one supersedes is refused, and is no longer called a duplicate."),
 
     // FIX sessions.
 

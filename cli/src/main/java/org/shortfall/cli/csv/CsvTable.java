@@ -2,7 +2,9 @@ package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -11,6 +13,8 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Method;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
@@ -106,11 +110,7 @@ public final class CsvTable {
             unread = new UnreadColumns(header);
         }
         int headerLines = part.start() == 0 ? header.line() : 0;
-        // A row may leave out the empty cells at its end.
-        int lastPlace = header.layout().required().stream()
-                .mapToInt(column -> header.columns().getOrDefault(column, 0))
-                .max()
-                .orElse(0);
+        int lastPlace = header.lastRequiredPlace();
         LotRows lots = new LotRows(notes::add);
         try (CsvRecords records = new CsvRecords(path, part, header.separator())) {
             try {
@@ -123,10 +123,11 @@ public final class CsvTable {
                         badRows.add(
                                 records.line(),
                                 "a quotation mark in it takes in the next lines, which look like rows: remove the mark, or the line breaks");
-                    } else if (HeaderSearch.isHeaderRecord(cells, header)) {
+                    } else if (HeaderSearch.hasHeaderLabel(cells) && !namesSomething(cells)) {
                         badRows.add(
                                 records.line(),
-                                "it looks like a header record, as of a second file: remove it. If it is a row, give its figure a decimal place");
+                                "it looks like a header record, as of a second file: remove it. If it is a row, define '%s' first"
+                                        .formatted(cells.getFirst()));
                     } else {
                         passOn(cells, records.line(), lots, consumer, badRows, totals);
                     }
@@ -152,7 +153,7 @@ public final class CsvTable {
             Trailer trailer = Trailer.in(cells, line, header);
             if (trailer == null || isData(trailer)) {
                 Row plain = new Row(cells, header, numbers, dates, ids, nowNs);
-                widths.check(cells);
+                widths.check(cells, line);
                 if (lots.isLot(plain)) {
                     return;
                 }
@@ -207,6 +208,26 @@ public final class CsvTable {
         return !row.isLabelledIn("account") || row.hasText("method") || isAccount.test(row.label());
     }
 
+    /** Whether a row's first cell, which has a header record's label, is known to be the name of something. */
+    private boolean namesSomething(List<String> cells) {
+        Row row = new Row(cells, header, numbers, dates, ids, nowNs);
+        String label = cells.getFirst();
+        if (Objects.equals(header.columns().get("account"), 0)) {
+            return isOneOf(row.cell("method"), Method.values()) || isAccount.test(label);
+        } else if (Objects.equals(header.columns().get("instrument"), 0)) {
+            return isOneOf(row.cell("kind"), Kind.values()) || directory.find(label) != null;
+        }
+        // A source is defined by its rows, which have more required cells than a header record could fill.
+        return Objects.equals(header.columns().get("source"), 0)
+                && layout.required().stream()
+                        .filter(header.columns()::containsKey)
+                        .allMatch(row::has);
+    }
+
+    private static boolean isOneOf(String word, Enum<?>[] choices) {
+        return Arrays.stream(choices).anyMatch(choice -> choice.name().equalsIgnoreCase(word));
+    }
+
     /** Two parts may each show half of a column's fault. */
     boolean hasBadColumns() {
         return !unread.refusal().isEmpty();
@@ -230,7 +251,7 @@ public final class CsvTable {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
         dates = new Dates(spelling, nowNs);
         ids = new Ids(spelling.exactIds());
-        widths = new Widths(header);
+        widths = new Widths(header, spelling.raggedRows());
     }
 
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */

@@ -58,4 +58,12 @@ record Header(
         return !(qualifiers.isEmpty() && fixedQualifiers.isEmpty())
                 && CONTRACT_COLUMNS.stream().anyMatch(this::qualifies);
     }
+
+    /** A row may leave out the empty cells after this one. */
+    int lastRequiredPlace() {
+        return layout.required().stream()
+                .mapToInt(column -> columns.getOrDefault(column, 0))
+                .max()
+                .orElse(0);
+    }
 }

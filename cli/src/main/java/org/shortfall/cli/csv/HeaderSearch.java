@@ -24,7 +24,7 @@ record HeaderSearch(Layout kind, Columns told) {
             Pattern.compile(".*(?:time|date|as_of|effective|expiry|sequence|exec_id|book)");
     private static final Pattern DATE = Pattern.compile(
             "20[0-9]{2}-?[01][0-9]-?[0-3][0-9](?:[0-9]{6}|[T ].*)?|[0-9]{1,2}[./][0-9]{1,2}[./]20[0-9]{2}"
-                    + "|[0-9]{1,2}[- ]?[A-Za-z]{3}[- ]?20[0-9]{2}|[0-9]{1,2}-[A-Za-z]{3}-[0-9]{2}");
+                    + "|[0-9]{2}[0-3][0-9]{3}|[0-9]{1,2}[- ]?[A-Za-z]{3}[- ]?20[0-9]{2}|[0-9]{1,2}-[A-Za-z]{3}-[0-9]{2}");
 
     private record Candidate(char separator, int line, List<String> cells, long knownCells, List<Candidate> above) {}
 
@@ -99,9 +99,13 @@ record HeaderSearch(Layout kind, Columns told) {
         }
     }
 
-    /** An account or a stock may be called HDR, so a header record must also have its date where no row would. */
-    static boolean isHeaderRecord(List<String> cells, Header header) {
-        if (!HEADER_RECORD.matcher(cells.getFirst()).matches()) {
+    static boolean hasHeaderLabel(List<String> cells) {
+        return HEADER_RECORD.matcher(cells.getFirst()).matches();
+    }
+
+    /** A title is dropped, and an account may be called HDR. So such a title must also have a date where no row would. */
+    private static boolean isHeaderRecord(List<String> cells, Header header) {
+        if (!hasHeaderLabel(cells)) {
             return false;
         }
         List<Integer> dated = header.columns().keySet().stream()

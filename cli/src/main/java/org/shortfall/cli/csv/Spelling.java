@@ -17,8 +17,9 @@ public record Spelling(
         @Nullable ZoneId timeZone,
         @Nullable LocalTime sessionStart,
         @Nullable Sign debitSign,
-        boolean exactIds) {
-    public static final Spelling UNSTATED = new Spelling(null, null, null, null, null, false);
+        boolean exactIds,
+        boolean raggedRows) {
+    public static final Spelling UNSTATED = new Spelling(null, null, null, null, null, false, false);
 
     public enum DecimalMark {
         POINT,

@@ -1,112 +1,88 @@
 package org.shortfall.cli.csv;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.shortfall.model.InvalidInputException;
 
 /**
- * Finds a number with a comma in it and no quotes. That moves the cells after it, and if the last is empty, only the row's width shows it.
- * Some files end every row with a comma too. Others leave out the empty cells at a row's end, and then the only sign is a number where
- * no other row has one.
+ * Finds a number that has a comma in it and no quotes. Such a comma moves the cells after it, and only the row's width can show that. So
+ * two cells that could be one number are trusted only in a file whose rows all have one width, which is at least the header's.
  */
 final class Widths {
-    private static final String AROUND = "[-+(\u2212 ]*%s[-) ]*(?:CR|DR)?";
-    private static final Pattern NUMBER = Pattern.compile(AROUND.formatted("[0-9.]+,[0-9.]+"));
-    private static final Pattern THOUSANDS =
-            Pattern.compile(AROUND.formatted("[1-9][0-9]{0,2},[0-9]{3}(?:\\.[0-9]+)?"));
-    private static final Pattern REST_OF_NUMBER = Pattern.compile(AROUND.formatted("[0-9.]+"));
-    private static final int UNKNOWN = Integer.MAX_VALUE;
+    private static final String AROUND = "[-+(\u2212 ]*(?:%s)[-) ]*(?:CR|DR)?";
+    private static final String WITH_SEPARATOR = "[1-9][0-9]{0,2},[0-9]{3}(?:\\.[0-9]+)?";
+    private static final String WITH_DECIMAL_COMMA = "[0-9]+(?:\\.[0-9]{3})*,[0-9]+";
+    private static final Pattern THOUSANDS = Pattern.compile(AROUND.formatted(WITH_SEPARATOR));
+    private static final Pattern NUMBER = Pattern.compile(AROUND.formatted(WITH_SEPARATOR + "|" + WITH_DECIMAL_COMMA));
 
     private final Header header;
+    private final boolean isChecked;
+    private final AtomicInteger firstWidth = new AtomicInteger();
+    private final int leastWidth;
 
-    /** That of the narrowest full row in which no two cells look like thousands. */
-    private final AtomicInteger narrowest = new AtomicInteger(UNKNOWN);
+    /** The first line that has shown the file to be ragged, or zero. */
+    private final AtomicInteger oddLine = new AtomicInteger();
 
-    /** The highest value of that by which a row has been judged. */
-    private final AtomicInteger judgedBy = new AtomicInteger();
+    /** Whether a row in which no two cells look like thousands has shown that the file's rows end with an extra comma. */
+    private volatile boolean rowsEndWithAComma;
 
-    /** That of the narrowest row of all. */
-    private final AtomicInteger shortest = new AtomicInteger(UNKNOWN);
+    /** Whether a row was judged before a later one showed how the file is written. */
+    private volatile boolean passedAsEven;
 
-    /** The places of the columns that may hold any text. One is taken out once a row ends in a number there that can't have moved. */
-    private final Set<Integer> textPlaces = ConcurrentHashMap.newKeySet();
+    private volatile boolean refusedAsTooWide;
 
-    /** Each verdict that has been given on a row that ends in a number in such a place. */
-    private final Set<Ending> endings = ConcurrentHashMap.newKeySet();
-
-    private record Ending(int place, boolean mayHaveMoved) {}
-
-    Widths(Header header) {
+    /** @param mayBeRagged the user has said that no number has a comma outside quotes */
+    Widths(Header header, boolean mayBeRagged) {
         this.header = header;
-        textPlaces.addAll(header.unread());
-        Optional.ofNullable(header.columns().get("book")).ifPresent(textPlaces::add);
+        leastWidth = header.lastRequiredPlace() + 1;
+        isChecked = header.separator() == ',' && !mayBeRagged;
     }
 
     /** Any thread may call it. */
-    void check(List<String> cells) {
-        if (header.separator() == ',') {
-            checkWidth(cells);
-            checkEnding(cells);
+    void check(List<String> cells, int line) {
+        // A row that lacks a required cell is refused for that, and says nothing about the others.
+        if (!isChecked || cells.size() < leastWidth) {
+            return;
         }
-    }
-
-    private void checkWidth(List<String> cells) {
+        if (firstWidth.get() == 0) {
+            firstWidth.compareAndSet(0, cells.size());
+        }
+        if (cells.size() != firstWidth.get() || cells.size() < header.width()) {
+            oddLine.compareAndSet(0, line);
+        }
+        if (oddLine.get() != 0) {
+            refuse(
+                    cutIn(cells, NUMBER),
+                    "line " + oddLine.get() + " has another number of cells than the header or the first row");
+            return;
+        }
+        if (!passedAsEven) {
+            passedAsEven = true;
+        }
         // The headings include the empty cells at the header's end.
-        int excess = cells.size() - header.headings().size();
-        if (excess < 0) {
-            return;
-        }
-        String thousands = excess == 0 ? "" : cutIn(cells, THOUSANDS);
-        if (thousands.isEmpty() && cells.size() < narrowest.get()) {
-            narrowest.accumulateAndGet(cells.size(), Math::min);
-        }
-        String cut = excess == 0 || !thousands.isEmpty() ? thousands : cutIn(cells, NUMBER);
-        if (!cut.isEmpty()) {
-            int usual = narrowest.get();
-            judgedBy.accumulateAndGet(usual, Math::max);
-            if (usual == UNKNOWN || cells.size() > usual) {
-                throw new InvalidInputException(
-                        "it has more cells than the header, and '%s' may be one number: a value with ',' in it needs quotes"
-                                .formatted(cut));
+        if (cells.size() > header.headings().size() && !rowsEndWithAComma) {
+            String cut = cutIn(cells, THOUSANDS);
+            if (cut.isEmpty()) {
+                rowsEndWithAComma = true;
+            } else {
+                refusedAsTooWide = true;
             }
+            refuse(cut, "it has more cells than the header");
         }
-    }
-
-    private void checkEnding(List<String> cells) {
-        if (cells.size() < shortest.get()) {
-            shortest.accumulateAndGet(cells.size(), Math::min);
-        }
-        int last = cells.size() - 1;
-        if (!textPlaces.contains(last)
-                || !REST_OF_NUMBER.matcher(cells.get(last)).matches()) {
-            return;
-        }
-        String cut = cutIn(cells, THOUSANDS);
-        if (cut.isEmpty()) {
-            textPlaces.remove(last);
-            return;
-        }
-        Ending ending = endingAt(last);
-        endings.add(ending);
-        if (ending.mayHaveMoved) {
-            throw new InvalidInputException(
-                    "it has more cells than another row, and '%s' may be one number: put that in quotes, or give every row all its cells"
-                            .formatted(cut));
-        }
-    }
-
-    private Ending endingAt(int place) {
-        return new Ending(place, shortest.get() <= place && textPlaces.contains(place));
     }
 
     boolean needAnotherReading() {
-        return judgedBy.get() > narrowest.get()
-                || endings.stream().anyMatch(ending -> !ending.equals(endingAt(ending.place)));
+        return (oddLine.get() != 0 && passedAsEven) || (rowsEndWithAComma && refusedAsTooWide);
+    }
+
+    private static void refuse(String cut, String cause) {
+        if (!cut.isEmpty()) {
+            throw new InvalidInputException(
+                    "%s, and '%s' may be one number. A number with ',' in it needs quotes. If the file has none, give --ragged-rows"
+                            .formatted(cause, cut));
+        }
     }
 
     private static String withoutCurrency(String text) {

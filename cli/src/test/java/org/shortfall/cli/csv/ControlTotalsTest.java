@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.RowKind;
 
@@ -49,6 +48,7 @@ class ControlTotalsTest {
     @ValueSource(
             strings = {
                 "HDR,20270107,001",
+                "FILE HDR,270107,001",
                 "Header,2027-01-07,12,POS",
                 "HDR,POS,1,,20270107",
                 "HDR,07-Jan-2027,001",
@@ -67,7 +67,6 @@ class ControlTotalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Six digits are not taken for a date", withExceptions = AssertionError.class)
     void aHeaderRecordWithAShortDateIsABadRow() throws IOException {
         assertThat(check(POSITIONS, ROWS + "HDR,270107,001\n", 1).badRows().describe())
                 .isNotEmpty();
@@ -85,6 +84,12 @@ class ControlTotalsTest {
                         .toString())
                 .contains("looks like a header record");
         assertThat(check(POSITIONS, ROWS + "HDR,X,100\n", 1).badRows().describe())
+                .singleElement()
+                .asString()
+                .contains("define 'HDR' first");
+        assertThat(check(RowKind.ACCOUNTS, "account,method,cash\nHDR,rules,5\n", 1)
+                        .badRows()
+                        .describe())
                 .isEmpty();
     }
 
@@ -112,7 +117,7 @@ class ControlTotalsTest {
 
     @Test
     void rowsAfterATrailerAreNotPassedOver() throws IOException {
-        assertThat(problems(POSITIONS, ROWS + "TRAILER,2,1200\nC,X,1\n"))
+        assertThat(problems(POSITIONS, ROWS + "TRAILER,2,1200\nC,X,1,9\n"))
                 .containsExactly("line 4: 'TRAILER' is a row of totals, but more rows follow it");
     }
 

@@ -63,15 +63,15 @@ class FileCheckTest {
             x,1,A,ALPHA,5,10,"two
             lines"
 
-            x,2,A,ALPHA,5,-10
-            x,3,A,CL,5,-10
-            x,4,,CL,5,10
-            x,1,A,ALPHA,6,10
-            x,3,A,CL,5,-10
+            x,2,A,ALPHA,5,-10,
+            x,3,A,CL,5,-10,
+            x,4,,CL,5,10,
+            x,1,A,ALPHA,6,10,
+            x,3,A,CL,5,-10,
             x,5,A,CL,1,000,10,note
-            x,6,A,UNDEFINED,5,10
+            x,6,A,UNDEFINED,5,10,
             x,7,A,CL,5,10,"never closed
-            x,8,A,CL,5,10
+            x,8,A,CL,5,10,
             """))
                 .satisfiesExactly(
                         row -> assertThat(row).startsWith("line 5: the price is negative, and ALPHA"),

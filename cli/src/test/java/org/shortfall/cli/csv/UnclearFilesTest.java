@@ -82,7 +82,7 @@ class UnclearFilesTest {
             Date,time  | 2027-01-05,21:05                      | give --session-start
             """)
     void aTradesTimeGoesByItsCellsAndNotByTheirColumns(String columns, String cells, String expected) {
-        spelling = new Spelling(null, Spelling.DateOrder.MDY, ZoneId.of("America/New_York"), null, null, false);
+        spelling = new Spelling(null, Spelling.DateOrder.MDY, ZoneId.of("America/New_York"), null, null, false, false);
         StringBuilder text = new StringBuilder(FILL + "," + columns);
         int sequence = 0;
         for (String cell : cells.split("~", -1)) {
@@ -93,7 +93,7 @@ class UnclearFilesTest {
 
     @Test
     void aDateAloneIsTheSameTimeInEveryKindOfFile() {
-        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false, false);
         assertThat(List.of(
                         read(RowKind.EXECUTIONS, EXECUTION + "~v,2027-01-05,X,A,buy,ELM,1,50", UnclearFilesTest::time),
                         read(RowKind.PRICES, "instrument,price,time~ELM,50,2027-01-05", UnclearFilesTest::time),
@@ -123,7 +123,7 @@ class UnclearFilesTest {
             OILF | 21:05 | 00:00 | 2027-01-06T03:05:00Z
             """)
     void anEveningsTradeMayBeFromTheDayBeforeItsTradeDate(String name, String time, LocalTime start, String expected) {
-        spelling = new Spelling(null, null, ZoneId.of("America/Chicago"), start, null, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/Chicago"), start, null, false, false);
         assertThat(read(
                         RowKind.EXECUTIONS,
                         EXECUTION + ",time~v,2027-01-05,X,A,buy," + name + ",1,70," + time,
@@ -141,7 +141,7 @@ class UnclearFilesTest {
             26/01/27  | DMY | 2027-01-26T14:30:00Z
             """)
     void aYearOfTwoDigitsIsNotGuessedAt(String date, Spelling.DateOrder order, String expected) {
-        spelling = new Spelling(null, order, null, null, null, false);
+        spelling = new Spelling(null, order, null, null, null, false, false);
         assertThat(read(
                         RowKind.DIVIDENDS,
                         "source,sequence,instrument,amount,ex_time~v,1,ELM,2," + date + " 09:30 ET",
@@ -264,7 +264,7 @@ class UnclearFilesTest {
     @ParameterizedTest
     @CsvSource({"PLUS, -40 30", "MINUS, 40 -30"})
     void anOptionSaysWhichDebitsAreReversals(Spelling.Sign sign, String expected) {
-        spelling = new Spelling(null, null, null, null, sign, false);
+        spelling = new Spelling(null, null, null, null, sign, false, false);
         assertThat(read(
                         RowKind.CASH,
                         "source,sequence,account,Debit,Credit~b,1,A,40,~b,2,A,-30,",
@@ -303,7 +303,7 @@ class UnclearFilesTest {
             12E45              | 123456789012340    | false | 1 ELM 1 ELM
             """)
     void anIdThatASpreadsheetRoundedIsRefused(String one, String other, boolean exact, String expected) {
-        spelling = new Spelling(null, null, null, null, null, exact);
+        spelling = new Spelling(null, null, null, null, null, exact, false);
         String rows = "~v,2027-01-05,%s,A,buy,ELM,1,50~v,2027-01-05,%s,A,buy,ELM,1,50".formatted(one, other);
         assertThat(read(RowKind.EXECUTIONS, EXECUTION + rows, UnclearFilesTest::figure))
                 .contains(expected);
@@ -352,7 +352,7 @@ class UnclearFilesTest {
 
     @Test
     void theSignOfDebitsSaysNothingOfShorts() {
-        spelling = new Spelling(null, null, null, null, Spelling.Sign.MINUS, false);
+        spelling = new Spelling(null, null, null, null, Spelling.Sign.MINUS, false, false);
         assertThat(read(RowKind.POSITIONS, "account,instrument,Long,Short~A,ELM,,5", UnclearFilesTest::figure))
                 .isEqualTo("-5 ELM");
     }
@@ -366,7 +366,7 @@ class UnclearFilesTest {
 
     @Test
     void theStatedZonesMidnightIsNoCutOffInAnyZone() {
-        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false, false);
         InputFile file = file(RowKind.POSITIONS, "account,instrument,quantity,as_of~A,ELM,1,2027-01-05T05:00:00Z");
         assertThat(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe()).isEmpty();
         List<StatedCutOff> stated =
@@ -392,15 +392,47 @@ class UnclearFilesTest {
             book~A,OAK,200~A,ELM,1,500           | '1,500' may be one number
             book~A,ELM,1,500~A,OAK,200           | '1,500' may be one number
             cost~A,ELM,-1,500.5~A,OAK,200        | '-1,500.5' may be one number
-            book,note~A,OAK,200,main~A,ELM,1,500 | 200 OAK 1 ELM
+            book,note~A,OAK,200,main~A,ELM,1,500 | '1,500' may be one number
+            book,note~A,ELM,1,500                | '1,500' may be one number
             book~A,OAK,200,~A,ELM,1,500          | 200 OAK 1 ELM
             book~A,OAK,200~A,ELM,1,main          | 200 OAK 1 ELM
-            book~A,OAK,200~A,ELM,1,500~A,FIR,2000,500 | 200 OAK 1 ELM 2000 FIR
-            cost~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | 1 ELM 200 OAK 2 FIR
+            book~A,OAK,200~A,ELM,1,500~A,FIR,2000,500 | '1,500' may be one number
+            cost~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | '1,500' may be one number
+            cost~A,OAK,200~A,FIR,2,7.5           | 200 OAK 2 FIR
             """)
     void aCommaInANumberMovesNoCells(String rest, String expected) {
         assertThat(read(RowKind.POSITIONS, "account,instrument,quantity," + rest, UnclearFilesTest::figure))
                 .contains(expected);
+    }
+
+    @Test
+    void aFileMaySayThatItsRowsAreRagged() {
+        String text = FILL + ",order_id~v,1,A,ELM,100,150.25,88123~v,2,A,ELM,50,150.10";
+        assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).contains("give --ragged-rows");
+
+        spelling = new Spelling(null, null, null, null, null, false, true);
+        assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).isEqualTo("100 ELM 50 ELM");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-05 00:00:00-05:00, 2027-01-05T21:00:00Z",
+        "2027-01-05 00:00:00+09:00, 2027-01-05T07:00:00Z",
+        "2027-01-05 12:00 AM EST,   2027-01-05T21:00:00Z",
+        "2027-01-05T00:00:00Z,      2027-01-05T16:00:00Z"
+    })
+    void aDailyBarKeepsItsZone(String date, String close) {
+        assertThat(read(
+                        RowKind.PRICES,
+                        "instrument,Date,price~ELM," + date + ",88",
+                        input -> Times.toInstant(((Tick) input).timeNs()).toString()))
+                .isEqualTo(close);
+    }
+
+    @Test
+    void aBrokersFourSidesAreRead() {
+        String text = FILL + ",side~v,1,A,ELM,1,5,B~v,2,A,ELM,2,5,S~v,3,A,ELM,3,5,SS~v,4,A,ELM,4,5,BC";
+        assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).isEqualTo("1 ELM -2 ELM -3 ELM 4 ELM");
     }
 
     @Test

@@ -35,6 +35,19 @@ public record Verdict(
         return new Verdict(Outcome.REFUSED, reason);
     }
 
+    /**
+     * For an input that is not applied because a later one stands. It is no duplicate, so its sender must be told.
+     *
+     * @param by names the later input and its time
+     */
+    public static Verdict superseded(String by) {
+        return refused(Outcome.SUPERSEDED + by);
+    }
+
+    public boolean isSuperseded() {
+        return outcome.isSuperseded(reason);
+    }
+
     /** Whether what the input says is now in force. */
     public boolean holds() {
         return outcome == Outcome.SAVED || outcome == Outcome.DUPLICATE;

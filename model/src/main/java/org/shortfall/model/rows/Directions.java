@@ -11,9 +11,9 @@ public enum Directions {
     /** Of a trade or a position. A cancelled purchase, which is written {@code BUY (Ca.)}, is undone by a sale. */
     QUANTITY(
             "buy, sell, long or short",
-            "b buy buys bot bought p purchase bto btc buytoopen buytoclose buytocover buyopen buyclose cover l long"
+            "b buy buys bot bought p purchase bto btc bc buycover buytoopen buytoclose buytocover buyopen buyclose cover l long"
                     + " kauf achat compra sellca",
-            "s sell sells sld sold sale sto stc selltoopen selltoclose sellopen sellclose selllong ss sshort sellshort"
+            "s sell sells sld sold sale sto stc sse ssx selltoopen selltoclose sellopen sellclose selllong ss sshort sellshort"
                     + " shortsell shortsale soldshort sellshortexempt short verkauf vente venta buyca"),
     /** Of cash, as the account's statement shows it. */
     CASH("credit or debit", "c cr crdt credit dep deposit in", "d dr db dbit debit wdl withdrawal withdraw out");

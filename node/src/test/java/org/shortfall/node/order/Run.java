@@ -187,7 +187,9 @@ final class Run {
         }
         List<Ack> acks = cluster.submitAll(call.rows().stream().map(this::read).toList());
         for (Ack ack : acks) {
-            ack.requireNotRefused();
+            if (!ack.isSuperseded()) {
+                ack.requireNotRefused();
+            }
             if (ack.outcome() == Outcome.CONFLICT) {
                 throw new InvalidInputException("conflict " + ack.reason());
             }

@@ -21,6 +21,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.TermsDoubt;
+import org.shortfall.model.Tick;
 import org.shortfall.protocol.IncludedAction;
 
 /** Gathers what the other shards must get of one batch of records: its firm-wide inputs that hold here. */
@@ -59,7 +60,9 @@ public final class Acceptance {
         if (!toCarry) {
             return;
         }
-        Input carried = FirmOrder.isCarried(input) && verdict.holds() ? asCarried(input, verdict) : null;
+        // Each shard takes a feed's ticks by itself, so a price that is superseded here may be the latest elsewhere.
+        boolean concernsOthers = verdict.holds() || (input instanceof Tick && verdict.isSuperseded());
+        Input carried = FirmOrder.isCarried(input) && concernsOthers ? asCarried(input, verdict) : null;
         List<Split> pair = carried instanceof Split split ? state.splitAgreement.pairToCarry(split) : List.of();
         if (carried instanceof Split split && verdict.outcome() == Outcome.DUPLICATE) {
             addOverrideBefore(split);

@@ -133,7 +133,31 @@ public final class Ticks {
                     "%s already has another price for %s. To correct it, send the right price with a later time, such as a second later"
                             .formatted(tick.instrument(), Times.toInstant(tick.timeNs())));
         }
-        return state.prices.lapses.around(id, tick.timeNs(), () -> takeAndLower(tick));
+        Verdict verdict = state.prices.lapses.around(id, tick.timeNs(), () -> takeAndLower(tick));
+        return verdict.equals(Verdict.DUPLICATE) && state.versions.has(RuleChange.SUPERSEDED_PRICES)
+                ? duplicateOrSuperseded(tick)
+                : verdict;
+    }
+
+    /** For a tick that has changed no price. It is a duplicate only if it is the price that stands for its time. */
+    private Verdict duplicateOrSuperseded(Tick tick) {
+        int id = names.idAt(tick.instrument(), tick.timeNs());
+        SplitHistory eras = adjustments.of(id).splits();
+        Quote latest = instruments.latestTick(id);
+        Quote lastOfItsEra = eras == null ? latest : eras.quotes().get(eras.eraAt(tick.timeNs()));
+        if (mayBeLoweredFrom(tick.timeNs(), latest.timeNs())
+                || mayBeLoweredFrom(tick.timeNs(), lastOfItsEra.timeNs())
+                || state.undatedPrices.repeatsADoubt(id, tick)) {
+            return Verdict.DUPLICATE;
+        }
+        return Verdict.superseded(
+                names.isOfBoughtStock(tick.instrument())
+                        ? tick.instrument() + " has been merged, and its shares now have the buyer's price"
+                        : "this price is from %s, and %s already has one from %s"
+                                .formatted(
+                                        Times.toInstant(tick.timeNs()),
+                                        tick.instrument(),
+                                        Times.toInstant(latest.timeNs())));
     }
 
     /** The last price before a split still counts once later ones have come, as fractions are paid at it. */
