@@ -18,7 +18,8 @@ import org.shortfall.storage.StorageOptions;
 
 /**
  * Writes a data folder with a release's own classes: disorderly inputs across the upgrades from version 1, and then a
- * small firm's days. It prints which kinds of input were saved and which doubts were raised.
+ * small firm's days. With the argument {@code new} it writes a shard that starts at the release's version, and gets random
+ * inputs of every kind. It prints which kinds of input were saved and which doubts were raised.
  */
 public class TradingDays {
     static final long SECOND = 1_000_000_000L;
@@ -59,7 +60,7 @@ public class TradingDays {
             p-mixed      BERG -40 BERG-M-C200 2 NOTE 9000 OIL1 -1 OIL1-M-C75 2 THIN 900 PENNY 5000""";
 
     static final Random random = new Random(2);
-    static final Rig rig = new Rig(2, 1, Version.V1);
+    static Rig rig;
     static final Map<String, Instrument> listed = new LinkedHashMap<>();
     static final Map<String, Double> marks = new LinkedHashMap<>();
     static final List<String[]> holdings = new ArrayList<>();
@@ -72,8 +73,45 @@ public class TradingDays {
     static long sequence;
     static long conflictAt;
 
-    public static void main(String[] arguments) throws IOException {
-        files = new NodeFiles(Path.of(arguments[0]), StorageOptions.DEFAULTS, Version.V1);
+    public static void main(String[] arguments) throws Exception {
+        boolean isNew = arguments[2].equals("new");
+        Version first = isNew ? Version.CURRENT : Version.V1;
+        rig = new Rig(2, 1, first);
+        files = new NodeFiles(Path.of(arguments[0]), StorageOptions.DEFAULTS, first);
+        if (isNew) {
+            everyKind();
+        } else {
+            days();
+        }
+        files.close();
+        List<String> export = new ArrayList<>(List.of("account,equity,requirement"));
+        census().forEach(it -> export.add(it.account() + "," + it.margin().equity() + "," + it.margin().requirement()));
+        Files.write(Path.of(arguments[1]), export);
+        System.out.println("Never saved: " + unsaved + "\nDoubts: " + raised);
+    }
+
+    /** Each seed favours another kind of input. */
+    @SuppressWarnings("unchecked")
+    static void everyKind() throws Exception {
+        var journal = Class.forName("org.shortfall.ledger.EveryKindJournal").getDeclaredMethod("of", int.class, int.class);
+        journal.setAccessible(true);
+        for (int seed = 1; seed < InputKind.values().length; seed++) {
+            ((List<Body>) journal.invoke(null, seed, 30)).forEach(TradingDays::commit);
+        }
+        // Each seed starts at the same time, so the snapshots are taken where only the longest has been.
+        List<Body> longest = (List<Body>) journal.invoke(null, 0, 500);
+        for (int at = 0; at < longest.size(); at++) {
+            if (longest.get(at) instanceof Epoch epoch) {
+                commit(new EntryTime(epoch.timeNs()));
+            }
+            commit(longest.get(at));
+            if (at > 400 && at < 470 && at % 3 == 0 && longest.get(at) instanceof Epoch) {
+                files.snapshot();
+            }
+        }
+    }
+
+    static void days() {
         disorder();
         open();
         trade(70, 0.0006);
@@ -94,11 +132,6 @@ public class TradingDays {
         trade(15, 0.003);
         endDoubts();
         otherShards();
-        files.close();
-        List<String> export = new ArrayList<>(List.of("account,equity,requirement"));
-        census().forEach(it -> export.add(it.account() + "," + it.margin().equity() + "," + it.margin().requirement()));
-        Files.write(Path.of(arguments[1]), export);
-        System.out.println("Never saved: " + unsaved + "\nDoubts: " + raised);
     }
 
     static void disorder() {
@@ -112,6 +145,8 @@ public class TradingDays {
                 commit(new Activation(Version.V3));
             } else if (at == 190) {
                 commit(new Activation(Version.V4));
+            } else if (at == 205) {
+                commit(new Activation(Version.V5));
             }
             commit(bodies.get(at));
         }
@@ -154,7 +189,7 @@ public class TradingDays {
                 InstrumentChange.ofRisk("VOL-M-P45", new RiskTerms(null, null, null, null, price(0.35), null, null)),
                 InstrumentChange.ofRisk("VOL-Y-C55", new RiskTerms(null, null, null, null, price(0.3), null, null)),
                 new Scenarios("ODD-M-P60", IntStream.of(65, 50, 35, 22, 10, -8, -14, -19, -22, -24)
-                        .mapToObj(tenths -> tenths * ONE / 10).toList()));
+                        .mapToObj(tenths -> tenths * ONE / 10).toList(), price(60)));
         for (String[] held : holdings) {
             String account = held[0];
             List<Input> inputs = new ArrayList<>(List.of(
@@ -355,8 +390,8 @@ public class TradingDays {
         long stamp = commit(new StampRequest(nowNs)).number();
         commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
         commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
-        commit(new Carried(2, 1, 0, Version.V4, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
-        commit(new Carried(2, 2, 1, Version.V4, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+        commit(new Carried(2, 1, 0, Version.V5, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V5, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
                 new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
         commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
         trade(3, 0.002);

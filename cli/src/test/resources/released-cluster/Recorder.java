@@ -36,7 +36,8 @@ public class Recorder {
         folder = ClusterFolder.open(Path.of(arguments[0]));
         for (String name : List.of("reader", "venue", "leaver")) {
             String role = name.equals("venue") ? "fills" : "read";
-            record.set(name, call("POST", "/v1/tokens", "{'name':'%s','roles':['%s']}".formatted(name, role)));
+            String scope = role.equals("fills") ? ",'sources':['venue']" : "";
+            record.set(name, call("POST", "/v1/tokens", "{'name':'%s','roles':['%s']%s}".formatted(name, role, scope)));
         }
         call("DELETE", "/v1/tokens/leaver", "");
         open();
@@ -67,8 +68,8 @@ public class Recorder {
                 "PLAIN,stock,10,,,,,,");
         once(
                 "scenarios",
-                "instrument,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5",
-                "ACME-PUT,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15");
+                "instrument,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5,underlying_price",
+                "ACME-PUT,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15,140");
         repeatable(
                 "accounts",
                 "account,method,cash",

@@ -31,7 +31,9 @@ import org.shortfall.storage.StorageOptions;
             "src/test/resources/released/0.1.0",
             "src/test/resources/released/0.2.0",
             "src/test/resources/released/0.3.0",
-            "src/test/resources/released/0.4.0"
+            "src/test/resources/released/0.4.0",
+            "src/test/resources/released/0.5.0",
+            "src/test/resources/released/0.5.0-new"
         })
 class ReleasedFolderTest {
     private static final int RECOMPUTED_TAGS = 150;

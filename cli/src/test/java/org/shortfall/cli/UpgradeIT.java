@@ -51,7 +51,7 @@ class UpgradeIT {
     private String undated;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
         Path release = RELEASES.resolve(version);
         undated = version.compareTo("0.3.0") >= 0 ? "undated_opening" : "";
@@ -118,6 +118,10 @@ class UpgradeIT {
                     isGet ? site.get(path) : site.post(path, call.get("body").asText());
             if (path.equals("/v1/instruments")) {
                 reply.path("instruments").forEach(terms -> addDefaultRates((ObjectNode) terms));
+            }
+            if (!path.startsWith("/v1/accounts/")) {
+                // From 0.5.0 a list also names the present position, which has moved on.
+                ((ObjectNode) call.get("reply")).remove(List.of("tag", "tags"));
             }
             assertKept(call.get("reply"), reply, path);
         }
