@@ -384,7 +384,7 @@ class BookerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"12=4|13=6", "12=4|479=XYZ", "118=520"})
+    @ValueSource(strings = {"12=4|13=6", "12=4|479=XYZ", "118=520", "120=EUR|119=450"})
     void chargesThatAreNotKnownExactlyFlagTheBookedTrade(String fields) {
         book(report("17=1|" + fields));
         assertFlagged("ACME 10");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
@@ -33,38 +34,36 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
             List.of(Field.COMMISSION, Field.MISC_FEE_AMT, Field.ACCRUED_INTEREST_AMT);
 
     static boolean areIn(Heading heading) {
-        return areIn(heading.own()) || (heading.form() == Heading.Form.TRADE_CAPTURE && areIn(shared(heading)));
+        return areIn(heading.own()) || (heading.form() == Heading.Form.TRADE_CAPTURE && areIn(heading.shared()));
     }
 
     private static boolean areIn(Tags tags) {
         return tags.has(Field.COMMISSION)
                 || tags.has(Field.MISC_FEE_AMT)
                 || tags.has(Field.ACCRUED_INTEREST_AMT)
-                || tags.has(Field.NET_MONEY);
+                || tags.has(Field.NET_MONEY)
+                || tags.has(Field.SETTL_CURR_AMT)
+                || tags.has(Field.GROSS_TRADE_AMT)
+                || tags.has(Field.NUM_DAYS_INTEREST)
+                || tags.has(Field.ACCRUED_INTEREST_RATE);
     }
 
     /** It never refuses. */
     static boolean chargesSomething(Heading heading) {
-        return Stream.of(heading.own(), shared(heading))
-                .flatMap(tags -> AMOUNTS.stream().flatMap(tags::every))
-                .anyMatch(amount -> !amount.matches("[-0. ]*"));
+        return heading.parts().stream().anyMatch(tags -> AMOUNTS.stream().anyMatch(tags::states));
     }
 
     /** Whether one is a percentage of the trade's value. */
     static boolean dependOnContract(Heading heading) {
-        return Stream.of(heading.own(), shared(heading))
+        return heading.parts().stream()
                 .flatMap(
                         tags -> Stream.of(Field.COMM_TYPE, Field.MISC_FEE_BASIS).flatMap(tags::every))
                 .anyMatch(basis -> basis.matches("0*2"));
     }
 
-    private static Tags shared(Heading heading) {
-        return heading.report().has(Field.NO_SIDES) ? heading.report().before(Field.NO_SIDES) : heading.own();
-    }
-
     /** A capture may state a charge before its sides, if only one of them is ours. */
     private Tags where(Field field) {
-        if (heading.own().has(field) || !shared(heading).has(field)) {
+        if (heading.own().has(field) || !heading.shared().has(field)) {
             return heading.own();
         }
         if (heading.report().group(Field.NO_SIDES, Field.SIDE).stream()
@@ -73,7 +72,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
                 > 1) {
             throw new InvalidInputException(field + " stands before the sides, and may be either's");
         }
-        return shared(heading);
+        return heading.shared();
     }
 
     /** Throws if they can't be known exactly. */
@@ -110,8 +109,46 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
-        compareNetMoney(charges);
+        if (!statesAllCharges()) {
+            otherTotal(charges).ifPresent(charges::add);
+        }
         return charges;
+    }
+
+    /** Throws if the report implies an amount that its price and its charges lack. Those can still be booked. */
+    void checkImpliedAmounts(List<Charge> charges) {
+        if (statesAllCharges() && otherTotal(charges).isPresent()) {
+            throw where(netField()).invalid(netField(), "the price with the charges that are stated");
+        }
+        boolean accrues = heading.parts().stream()
+                .anyMatch(tags -> tags.states(Field.NUM_DAYS_INTEREST) || tags.states(Field.ACCRUED_INTEREST_RATE));
+        if (accrues
+                && heading.event() == Event.TRADE
+                && heading.parts().stream().noneMatch(tags -> tags.has(Field.ACCRUED_INTEREST_AMT))
+                && !heading.report().first(Field.TRADED_FLAT_SWITCH).equals("Y")) {
+            throw new InvalidInputException("interest has accrued, and " + Field.ACCRUED_INTEREST_AMT + " is missing");
+        }
+        Tags own = heading.own().has(Field.GROSS_TRADE_AMT) ? heading.own() : heading.shared();
+        // An ExecutionReport gives the gross amount of its order's fills so far.
+        if (defined != null && isPaidInFull() && own.states(Field.GROSS_TRADE_AMT) && isOnlyFill()) {
+            BigDecimal stated = own.number(Field.GROSS_TRADE_AMT).abs();
+            BigDecimal asSent =
+                    size().multiply(heading.report().number(Field.LAST_PX)).abs();
+            if (Stream.of(gross(own, Field.NONE), asSent).noneMatch(gross -> isAbout(gross, stated))) {
+                throw own.invalid(Field.GROSS_TRADE_AMT, "the value of the quantity at the price");
+            }
+        }
+    }
+
+    /** The amount may be computed from an average price that is rounded. */
+    private static boolean isAbout(BigDecimal gross, BigDecimal stated) {
+        BigDecimal margin = gross.movePointLeft(3).add(Charge.ROUNDING);
+        return gross.subtract(stated).abs().compareTo(margin) <= 0;
+    }
+
+    /** A future's value is never paid, and a currency's may be stated in either currency. */
+    private boolean isPaidInFull() {
+        return defined == null ? mayBeStock : defined.kind() != Kind.FUTURE && defined.kind() != Kind.FX;
     }
 
     private static List<Tags> fees(Tags own) {
@@ -146,33 +183,57 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         });
     }
 
-    /** NetMoney may include a charge that no field states. Only for a stock is it plain what else it is made of. A capture or a correction
-     * may leave out the charges that are booked already, so the shard is given its total to compare. */
-    private void compareNetMoney(List<Charge> charges) {
-        Tags own = where(Field.NET_MONEY);
-        if (!own.has(Field.NET_MONEY) || own.number(Field.NET_MONEY).signum() == 0) {
-            return;
-        }
-        boolean isComparable = (defined == null ? mayBeStock : defined.kind() == Kind.STOCK)
-                && !Denomination.of(heading.currency()).inHundredths()
-                && isOwnCurrency(heading.report().first(Field.SETTL_CURRENCY))
+    /** A capture or a correction may leave out the charges that are booked already, so the shard is given its total to compare. */
+    private boolean statesAllCharges() {
+        return heading.form() != Heading.Form.TRADE_CAPTURE && heading.event() == Event.TRADE;
+    }
+
+    private Field netField() {
+        return where(Field.NET_MONEY).states(Field.NET_MONEY) ? Field.NET_MONEY : Field.SETTL_CURR_AMT;
+    }
+
+    /** The total of charges that the report's net amount implies, if these charges don't explain it. */
+    private Optional<Charge> otherTotal(List<Charge> charges) {
+        Field field = netField();
+        Tags own = where(field);
+        boolean isComparable = own.states(field)
+                && isPaidInFull()
+                && isOwnCurrency(Denomination.of(heading.settlementCurrency()).currency())
                 && charges.stream().allMatch(charge -> isOwnCurrency(charge.currency()));
         if (!isComparable) {
-            return;
+            return Optional.empty();
         }
         BigDecimal gross = defined == null ? size().multiply(Decimals.toBigDecimal(price)) : gross(own, Field.NONE);
         BigDecimal charged = charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal stated = own.number(Field.NET_MONEY).abs();
-        if (gross.add(paidBySide(charged)).abs().subtract(stated).abs().compareTo(Charge.ROUNDING) <= 0) {
-            return;
+        BigDecimal stated = inWholeUnits(own.number(field).abs(), gross);
+        List<BigDecimal> sound = new ArrayList<>(List.of(gross.add(paidBySide(charged))));
+        if (field.equals(Field.SETTL_CURR_AMT)) {
+            // Senders differ over whether this one includes the charges, and whether it is the whole order's.
+            sound.add(isOnlyFill() ? gross : stated);
         }
-        if (heading.form() != Heading.Form.TRADE_CAPTURE && heading.event() == Event.TRADE) {
-            throw own.invalid(Field.NET_MONEY, "the price with the charges that are stated");
+        if (defined != null && defined.kind().isOption()) {
+            // The premium of an option that is margined like a future is not paid at the trade.
+            sound.add(charged);
         }
-        charges.add(new Charge(
+        if (sound.stream().anyMatch(each -> each.abs().subtract(stated).abs().compareTo(Charge.ROUNDING) <= 0)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Charge(
                 Charge.TOTAL,
                 "",
                 paidBySide(stated.subtract(gross)).setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)));
+    }
+
+    private boolean isOnlyFill() {
+        return !heading.report().states(Field.CUM_QTY)
+                || heading.report().number(Field.CUM_QTY).compareTo(size()) == 0;
+    }
+
+    /** Beside a price in pence, an amount may be in pence or in pounds. No charge is large enough to confuse the two. */
+    private BigDecimal inWholeUnits(BigDecimal amount, BigDecimal gross) {
+        boolean isInHundredths =
+                Denomination.of(heading.currency()).inHundredths() && amount.compareTo(gross.movePointRight(1)) > 0;
+        return isInHundredths ? amount.movePointLeft(2) : amount;
     }
 
     private boolean isOwnCurrency(String currency) {

@@ -9,7 +9,7 @@ import org.shortfall.model.ReportDetails;
 /**
  * What a message says to one account besides its {@link Notice}. See {@link ReportDetails}.
  *
- * @param flaw why its charges can't be booked; otherwise empty
+ * @param flaw what it states that can't be booked with its trade; otherwise empty
  * @param execId the ExecID that it gives, if it is saved under another name; otherwise empty
  * @param isPossResend it may have been sent before, as another message
  */

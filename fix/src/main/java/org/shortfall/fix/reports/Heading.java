@@ -76,6 +76,23 @@ final class Heading {
         return own;
     }
 
+    /** The fields before a capture's sides, which are every side's. Otherwise the same as {@link #own}. */
+    Tags shared() {
+        return report.has(Field.NO_SIDES) ? report.before(Field.NO_SIDES) : own;
+    }
+
+    /** All the fields that may apply to this account's trade. */
+    List<Tags> parts() {
+        return report.has(Field.NO_SIDES) ? List.of(own, shared()) : List.of(own);
+    }
+
+    /** MultiLegReportingType, which a capture may state for each side. */
+    String multiLegType() {
+        return report.has(Field.MULTI_LEG_REPORTING_TYPE)
+                ? report.text(Field.MULTI_LEG_REPORTING_TYPE)
+                : own.text(Field.SIDE_MULTI_LEG_REPORTING_TYPE);
+    }
+
     Event event() {
         if (event == null) {
             event = form == Form.TRADE_CAPTURE ? Event.ofTradeCapture(report) : Event.ofExecutionReport(report);
@@ -189,6 +206,10 @@ final class Heading {
 
     String currency() {
         return ownOrShared(Field.CURRENCY).orElse("");
+    }
+
+    String settlementCurrency() {
+        return ownOrShared(Field.SETTL_CURRENCY).orElse("");
     }
 
     long timeNs() {

@@ -103,7 +103,8 @@ record InstrumentFields(
                 product,
                 settlType,
                 settlDate,
-                settlCurrency);
+                settlCurrency,
+                Field.BOOKING_TYPE);
     }
 
     Description describe(Tags tags, String name, String root) {

@@ -52,6 +52,14 @@ record Legs(Heading heading, Securities securities) {
         return fills;
     }
 
+    /** Follows {@link #read}. See {@link UnbookedFields}. */
+    void checkUnbookedFields(List<Execution> fills) {
+        List<Tags> legs = heading.report().group(Field.NO_LEGS, Field.LEG_SYMBOL);
+        for (int i = 0; i < fills.size(); i++) {
+            new UnbookedFields(heading, legs.get(i), fills.get(i).instrument(), securities).check(InstrumentFields.LEG);
+        }
+    }
+
     /** The accounts that the legs name for themselves, other than the summary's. */
     List<String> otherAccounts() {
         String own = heading.id(Side.BUY).account();

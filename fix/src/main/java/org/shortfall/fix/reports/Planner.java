@@ -300,9 +300,8 @@ final class Planner {
         if (extras.flaw().isEmpty()) {
             return plan;
         }
-        String cause = "the trade is booked without its charges: " + extras.flaw();
-        plan.notes.add(aboutCharges(charged, cause));
-        return plan.refused(cause);
+        plan.notes.add(aboutCharges(charged, extras.flaw()));
+        return plan.refused(extras.flaw());
     }
 
     /** It has no ExecID, as a shard passes over a doubt about an identity that is booked. */

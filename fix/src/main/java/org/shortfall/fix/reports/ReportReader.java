@@ -117,7 +117,7 @@ final class ReportReader {
             List<UnbookedReport> doubts = headings.stream()
                     .flatMap(heading -> Stream.concat(
                             heading.unbookedForEach(cause),
-                            isSummaryIfReadable(report) ? Stream.of() : heading.unbookedCharges(cause)))
+                            isSummaryIfReadable(heading) ? Stream.of() : heading.unbookedCharges(cause)))
                     .toList();
             return new Meaning(
                     type,
@@ -149,8 +149,8 @@ final class ReportReader {
                 : null;
     }
 
-    private static boolean isSummaryIfReadable(Tags report) {
-        return Boolean.TRUE.equals(Heading.ifReadable(() -> isSummary(report)));
+    private static boolean isSummaryIfReadable(Heading heading) {
+        return Boolean.TRUE.equals(Heading.ifReadable(() -> isSummary(heading)));
     }
 
     private static String textIfNamesNoContract(String text, Heading heading) {
@@ -188,7 +188,7 @@ final class ReportReader {
     private static Notice notice(Heading heading, Securities securities, String traded) {
         Tags report = heading.report();
         Event event = heading.event();
-        if (isSummary(report)) {
+        if (isSummary(heading)) {
             return summary(heading, securities, event);
         }
         if (event == Event.BUST) {
@@ -215,7 +215,7 @@ final class ReportReader {
         return new Notice.Traded(
                 new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs()),
                 heading.order(),
-                report.text(Field.MULTI_LEG_REPORTING_TYPE).equals("2"),
+                heading.multiLegType().equals("2"),
                 heading.capture());
     }
 
@@ -237,23 +237,49 @@ final class ReportReader {
         };
         String name = figures == null ? "" : figures.instrument();
         boolean namesNoKind = notice instanceof Notice.Amended && securities.namesNoKind(report, name);
-        if (!ChargeFields.areIn(heading)) {
-            return namesNoKind || isPossResend || !execId.isEmpty()
-                    ? new Extras(List.of(), "", namesNoKind, null, execId, isPossResend)
-                    : Extras.NONE;
-        }
-        try {
-            String meant = figures == null ? "" : securities.meantBy(report, name, traded);
+        String meant = figures == null ? "" : securities.meantBy(report, name, traded);
+        List<Charge> charges = List.of();
+        String flaw = "";
+        ChargeFields amounts = null;
+        if (ChargeFields.areIn(heading)) {
             Instrument defined = meant.isEmpty() ? null : securities.definition(meant);
             boolean mayBeStock = defined == null
                     && notice instanceof Notice.Traded
                     && (securities.namesNoKind(report, name)
                             || report.first(Field.SECURITY_TYPE).equals("CS"));
-            List<Charge> charges =
-                    new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price()).read();
-            return new Extras(charges, "", namesNoKind, null, execId, isPossResend);
+            amounts = new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price());
+            try {
+                charges = amounts.read();
+            } catch (InvalidInputException e) {
+                flaw = "the trade is booked without its charges: " + e.getMessage();
+            }
+        }
+        try {
+            if (amounts != null && flaw.isEmpty()) {
+                amounts.checkImpliedAmounts(charges);
+            }
+            checkUnbookedFields(heading, notice, securities, meant);
         } catch (InvalidInputException e) {
-            return new Extras(List.of(), String.valueOf(e.getMessage()), namesNoKind, null, execId, isPossResend);
+            flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
+        }
+        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty()
+                ? Extras.NONE
+                : new Extras(charges, flaw, namesNoKind, null, execId, isPossResend);
+    }
+
+    private static void checkUnbookedFields(Heading heading, Notice notice, Securities securities, String meant) {
+        UnbookedFields.checkAmounts(heading);
+        List<Execution> legs = switch (notice) {
+            case Notice.Spread spread -> spread.legs();
+            case Notice.SpreadAmended amended -> amended.legs();
+            default -> List.of();
+        };
+        if (!legs.isEmpty()) {
+            new Legs(heading, securities).checkUnbookedFields(legs);
+        } else if (meant.isEmpty()) {
+            UnbookedFields.checkSettlement(heading, heading.currency());
+        } else {
+            new UnbookedFields(heading, heading.report(), meant, securities).check(InstrumentFields.REPORT);
         }
     }
 
@@ -307,8 +333,9 @@ final class ReportReader {
         }
     }
 
-    private static boolean isSummary(Tags report) {
-        return switch (report.text(Field.MULTI_LEG_REPORTING_TYPE)) {
+    private static boolean isSummary(Heading heading) {
+        Tags report = heading.report();
+        return switch (heading.multiLegType()) {
             case "1", "2" -> false;
             case "3" -> true;
             case "" -> report.text(Field.SECURITY_TYPE).equals("MLEG") || !NO_LEGS.contains(report.text(Field.NO_LEGS));

@@ -61,6 +61,13 @@ final class Securities {
         unchecked.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(words);
     }
 
+    /** For an instrument that is not defined. An empty currency claims nothing. */
+    void claimCurrency(String name, String currency) {
+        if (!currency.isEmpty()) {
+            claim(name, Claims.of(Denomination.of(currency)));
+        }
+    }
+
     boolean namesOne(Tags tags, InstrumentFields block) {
         return tags.has(nameField(block));
     }

@@ -45,6 +45,10 @@ final class SecurityKinds {
         if (FINANCING.test(subtype)) {
             throw report.invalid(block.subtype(), OUTRIGHT);
         }
+        // 1 is a contract for difference, and 2 a total return swap.
+        if (report.states(Field.BOOKING_TYPE)) {
+            throw report.invalid(Field.BOOKING_TYPE, OUTRIGHT);
+        }
         // A future or an option gives its underlying's product, and may give its expiry as its settlement.
         boolean isContract = Description.CONTRACTS.containsAll(kinds);
         boolean isFundOrHybrid = FUNDS_AND_HYBRIDS.contains(report.first(block.type()));

@@ -72,6 +72,11 @@ final class Tags {
         return fields.next(field.tag(), from, to) >= 0;
     }
 
+    /** Whether it has a value other than zero, which senders that fill every field give for none. It never refuses. */
+    boolean states(Field field) {
+        return has(field) && every(field).anyMatch(value -> !value.matches("[-0. ]*"));
+    }
+
     /** The field's first value, or nothing. It never refuses. */
     String first(Field field) {
         int at = fields.next(field.tag(), from, to);

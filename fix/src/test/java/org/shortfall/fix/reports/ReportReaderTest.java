@@ -265,6 +265,9 @@ class ReportReaderTest {
             55=OZN|167=OPT|200=202702|201=1|202=110;         OZNG7 C110
             55=OZN|167=OPT|200=202703|201=1|202=110;         OZNH7 C110
             55=ES|167=OPT|200=202703|201=1|202=5000;         ES    270319C05000000
+            55=CL|167=FUT|200=202703|205=22;                 CLJ7
+            55=CL|167=FUT|200=202703|541=20270220;           CLH7
+            55=GC|167=FUT|200=202704|205=27;                 GC APR27
             55=CL|167=FUT|200=20270322;                      CLJ7
             55=HO|167=FUT|200=202703;                        HOH7
             55=SPX|48=SPXW  270319C05000000|201=1|202=5000;  SPXW  270319C05000000
@@ -435,7 +438,7 @@ class ReportReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"442=3", "167=MLEG", "555=2"})
+    @ValueSource(strings = {"442=3", "167=MLEG", "555=2", "35=AE|571=T|1=|54=|552=1|54=1|1=A|752=3"})
     void aSummaryIsNoFill(String fields) {
         assertThat(translate(fields).notices()).singleElement().isInstanceOf(Notice.Spread.class);
     }
@@ -493,6 +496,12 @@ class ReportReaderTest {
             461=LRSTXD;   is not an outright trade
             461=HESAVC;   is not an outright trade
             55=CL|167=FUT|541=20270422;       no CL future is defined to expire on 2027-04-22
+            55=CL|167=FUT|200=202703|205=21;  no CL future is defined with an expiry of 2027-03-21
+            55=CL|200=202704|541=20270420;    2027-04 may be the month of that day or of the contract
+            55=ES|167=FUT|200=202703|205=19;  no ES future is defined with an expiry of 2027-03-19
+            55=BZ|167=FUT|200=202703|205=31;  no BZ future is defined with an expiry of 2027-03-31
+            55=CL|200=202705|541=20270322;    CLJ7 expires on 2027-03-22, but is not the contract of 2027-05
+            775=1;        BookingType (775) '1' is not an outright trade
             55=CLH7|200=202704|541=20270322;  CLH7 is defined as a future of 2027-02-22
             55=OZNH7 C110|167=OPT|200=202702; OZNH7 C110 is defined as a call
             55=TWO   270319C00300000;         is defined as a call of 2027-03-19 at 150
@@ -526,6 +535,77 @@ class ReportReaderTest {
         Meaning meaning = translate(fields);
         assertThat(meaning.refusal()).contains(reason);
         assertThat(meaning.doubts()).extracting(UnbookedReport::account).containsExactly("A");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            55=VOD|15=GBP|120=USD|119=600|155=1.2; SettlCurrency (120) is USD, and the trade is booked in GBP
+            55=VOD|120=USD;                   SettlCurrency (120)
+            55=NEW|15=EUR|120=USD;            SettlCurrency (120)
+            55=CLH7|120=EUR;                  SettlCurrency (120)
+            150=G|19=W|120=EUR;               SettlCurrency (120)
+            35=AE|571=T|120=EUR|552=1|54=1|1=A; SettlCurrency (120)
+            736=EUR;                          AllocSettlCurrency (736)
+            442=3|555=1|600=ACME|624=1|623=1|637=5|675=EUR; LegSettlCurrency (675)
+            442=3|120=EUR|555=1|600=ACME|624=1|623=1|637=5; SettlCurrency (120)
+            155=1.1;                          SettlCurrFxRate (155)
+            119=520;                          SettlCurrAmt (119)
+            55=UST|118=520;                   NetMoney (118)
+            55=ACME-MAR-C50|118=520;          NetMoney (118)
+            55=BP|15=GBX|479=GBP|118=700;     NetMoney (118)
+            381=49500;                        GrossTradeAmt (381)
+            55=UST|157=30;                    AccruedInterestAmt (159) is missing
+            55=UST|158=0.04;                  AccruedInterestAmt (159) is missing
+            518=1|519=1|520=5;                ContAmtValue (520)
+            237=5;                            TotalTakedown (237)
+            238=5;                            Concession (238)
+            2640=5;                           CommissionAmount (2640)
+            753=2|707=TVAR|708=5|707=CASH|708=9; PosAmt (708)
+            55=EUR|192=10|193=20260603;       OrderQty2 (192)
+            55=EUR|40=G;                      OrdType (40)
+            55=EUR|195=0.01;                  LastForwardPoints (195)
+            55=UST|227=0.04;                  RepurchaseRate (227)
+            55=UST|921=495|922=500;           StartCash (921)
+            55=UST|917=20260310;              EndDate (917)
+            55=UST|541=20460215;              MaturityDate (541)
+            55=UST|667=202606;                ContractSettlMonth (667)
+            454=1|455=GB0007980591|456=4;     SecurityAltID (455)
+            541=20270319|201=1|202=50|206=1;  OptAttribute (206)
+            55=ACME-MAR-C50|947=EUR;          StrikeCurrency (947)
+            55=ESH7 P5500|711=1|311=CLH7;     UnderlyingSymbol (311)
+            """)
+    void aFieldThatChangesWhatIsOwedAndIsNotBookedIsNamed(String fields, String cause) {
+        Meaning meaning = translate("12=1|" + fields);
+        assertThat(meaning.notices()).hasSize(1);
+        assertThat(meaning.extras().getFirst().flaw())
+                .startsWith("the trade is booked, but")
+                .contains(cause);
+        assertThat(meaning.extras().getFirst().charges()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "120=USD|155=1|119=495|381=495.00|118=495",
+                "12=5|119=500",
+                "12=5|119=495",
+                "14=30|381=1490|119=1490",
+                "55=BP|15=GBX|120=GBP|155=0.01|118=4.95|381=495",
+                "55=BP|15=GBX|118=495",
+                "55=UST|157=30|159=2|118=497|541=20360215",
+                "55=UST|157=30|258=Y",
+                "55=EUR|120=USD|119=1|195=0.0001|63=1",
+                "55=CLH7|916=20270301|917=20270331|753=1|707=TVAR|708=-50|118=3",
+                "55=ACME-MAR-C50|206=1|947=USD|311=ACME|12=2|118=2",
+                "55=ESH7 P5500|311=CL",
+                "454=1|455=CL|456=8",
+                "237=0|238=0.0|192=0|227=0|775=0|155=0|381=0|917=00000000"
+            })
+    void theSameFieldsAreQuietWhereTheyAgreeWithWhatIsBooked(String fields) {
+        assertThat(translate(fields).extras())
+                .singleElement()
+                .extracting(Extras::flaw)
+                .isEqualTo("");
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.shortfall.model.naming;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
@@ -100,14 +101,37 @@ record FutureSearch(Description wanted, Directory directory) {
                 ? null
                 : Matches.only(
                         wanted, directory.contracts(0).stream().filter(it -> hasRoot(it) && expiresOn(it, maturity)));
+        YearMonth month = maturity.month();
         if (dated != null) {
+            if (month != null
+                    && !maturity.mayBeMonthOfExpiry()
+                    && Symbols.rootOfFuture(dated) != null
+                    && !Symbols.isOfMonth(dated, month)) {
+                throw new InvalidInputException(
+                        "%s expires on %s, but is not the contract of %s".formatted(dated, maturity, month));
+            }
             return dated;
         }
-        YearMonth month = maturity.month();
         if (month == null) {
             throw new InvalidInputException("no %s future is defined to expire on %s, and no contract month is stated"
                     .formatted(wanted.root(), maturity));
         }
+        String ofMonth = byMonth(month, maturity);
+        if (maturity.mayBeMonthOfExpiry() && !expiresAbout(directory.find(ofMonth), maturity)) {
+            throw new InvalidInputException(
+                    "no %s future is defined with an expiry of %s, and %s may be the month of that day or of the contract"
+                            .formatted(wanted.root(), maturity, month));
+        }
+        return ofMonth;
+    }
+
+    private static boolean expiresAbout(@Nullable Instrument future, Maturity maturity) {
+        return future != null
+                && future.expiry() != null
+                && expiresNear(future, Maturity.on(Objects.requireNonNull(maturity.date())));
+    }
+
+    private String byMonth(YearMonth month, Maturity maturity) {
         String usual = Symbols.future(wanted.root(), month, 1);
         String longer = Symbols.future(wanted.root(), month, 2);
         Instrument byUsual = directory.find(usual);

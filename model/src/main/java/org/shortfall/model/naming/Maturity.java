@@ -24,6 +24,11 @@ public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date) {
         return new Maturity(month, month.atDay(1).with(TemporalAdjusters.dayOfWeekInMonth(week, DayOfWeek.FRIDAY)));
     }
 
+    /** FIX 4.2 states a day of expiry as a month and a day, so a month that holds the date need not be the contract's. */
+    boolean mayBeMonthOfExpiry() {
+        return date != null && YearMonth.from(date).equals(month);
+    }
+
     /** The stated month, or else that of the date. */
     YearMonth nearestMonth() {
         return month != null ? month : YearMonth.from(Objects.requireNonNull(date));

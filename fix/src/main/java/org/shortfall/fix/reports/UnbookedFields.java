@@ -1,0 +1,226 @@
+package org.shortfall.fix.reports;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.naming.Denomination;
+import org.shortfall.model.naming.Description;
+
+/**
+ * Checks the fields that can change what is owed, and that nothing books. The trade is booked without them, and each refusal here
+ * flags its account. docs/fix-fields.md lists every such field.
+ *
+ * @param tags those of the report, or of one leg of a summary
+ * @param name the instrument that the trade is booked in
+ */
+record UnbookedFields(Heading heading, Tags tags, String name, Securities securities) {
+    private static final List<Field> OTHER_AMOUNTS = List.of(
+            new Field("TotalTakedown", 237),
+            new Field("Concession", 238),
+            new Field("ContAmtValue", 520),
+            new Field("CommissionAmount", 2640));
+
+    private static final List<Field> SECOND_SETTLEMENT = List.of(
+            new Field("OrderQty2", 192),
+            new Field("SettlDate2", 193),
+            new Field("RepurchaseTerm", 226),
+            new Field("RepurchaseRate", 227),
+            new Field("LegRepurchaseTerm", 251),
+            new Field("LegRepurchaseRate", 252),
+            new Field("LastForwardPoints2", 641),
+            new Field("TerminationType", 788),
+            new Field("MarginRatio", 898),
+            new Field("EndAccruedInterestAmt", 920),
+            new Field("StartCash", 921),
+            new Field("EndCash", 922));
+
+    /** A futures exchange gives a contract's delivery period in this field too. */
+    private static final Field END_DATE = new Field("EndDate", 917);
+
+    /** Premiums and variation margin, which follow from the trade's price and the marks. */
+    private static final Set<String> DERIVED_AMOUNTS = Set.of("PREM", "TVAR", "FMTM", "IMTM", "SMTM", "VADJ");
+
+    /** CUSIP, SEDOL and ISIN. Other sources' codes may be a product's root. */
+    private static final Set<String> UNIQUE_ID_SOURCES = Set.of("1", "2", "4");
+
+    /** The first version of a series, and the letters by which some venues give its exercise style. */
+    private static final Set<String> STANDARD_SERIES = Set.of("", "0", "A", "E");
+
+    /** Sources differ over whether a maturity on a holiday moves to a business day. */
+    private static final int MOST_DAYS_APART = 5;
+
+    /** For the fields that are the same whatever the instrument. */
+    static void checkAmounts(Heading heading) {
+        for (Tags part : heading.parts()) {
+            for (Field field : OTHER_AMOUNTS) {
+                requireAbsent(part, field, "an amount that is not booked: load it as cash if the account owes it");
+            }
+            for (Field field : SECOND_SETTLEMENT) {
+                requireAbsent(part, field, "a term of a repo or a swap, of which only the first leg is booked");
+            }
+            if (part.first(Field.ORD_TYPE).equals("G")) {
+                throw part.invalid(Field.ORD_TYPE, "an outright order: only the first leg of a swap is booked");
+            }
+            if (part.has(Field.POS_AMT)) {
+                part.from(Field.POS_AMT_TYPE).stream()
+                        .filter(amount -> !DERIVED_AMOUNTS.contains(amount.first(Field.POS_AMT_TYPE)))
+                        .forEach(amount -> requireAbsent(amount, Field.POS_AMT, "cash that is not booked"));
+            }
+        }
+    }
+
+    /** @param priceCurrency empty if the report states none */
+    static void checkSettlement(Heading heading, String priceCurrency) {
+        for (Tags part : heading.parts()) {
+            requireCurrency(part, Field.SETTL_CURRENCY, priceCurrency);
+            requireCurrency(part, Field.ALLOC_SETTL_CURRENCY, priceCurrency);
+            // A rate of 100 or 0.01 goes between a currency and its hundredths.
+            if (part.states(Field.SETTL_CURR_FX_RATE)
+                    && !part.has(Field.SETTL_CURRENCY)
+                    && part.number(Field.SETTL_CURR_FX_RATE).compareTo(BigDecimal.ONE) != 0
+                    && !Denomination.of(heading.currency()).inHundredths()) {
+                throw part.invalid(Field.SETTL_CURR_FX_RATE, "1, and no " + Field.SETTL_CURRENCY + " is stated");
+            }
+        }
+    }
+
+    void check(InstrumentFields block) {
+        Instrument defined = securities.definition(name);
+        boolean isLeg = block.equals(InstrumentFields.LEG);
+        if (defined == null) {
+            checkUndefined();
+        } else if (defined.kind() != Kind.FX) {
+            checkSettlement(heading, defined.currency());
+            if (isLeg) {
+                requireCurrency(tags, Field.LEG_SETTL_CURRENCY, defined.currency());
+            }
+        }
+        if (defined == null || !Description.CONTRACTS.contains(defined.kind())) {
+            checkOutright(defined);
+        }
+        requireSameMonth(block, isLeg ? Field.LEG_CONTRACT_SETTL_MONTH : Field.CONTRACT_SETTL_MONTH, defined);
+        requireSameByOtherIds(
+                isLeg ? Field.LEG_SECURITY_ALT_ID : Field.SECURITY_ALT_ID,
+                isLeg ? Field.LEG_SECURITY_ALT_ID_SOURCE : Field.SECURITY_ALT_ID_SOURCE,
+                defined);
+        if (defined == null || defined.kind().isOption()) {
+            requireStandardSeries(block, isLeg ? Field.LEG_OPT_ATTRIBUTE : Field.OPT_ATTRIBUTE);
+        }
+        if (defined != null && defined.kind().isOption()) {
+            requireCurrency(tags, isLeg ? Field.LEG_STRIKE_CURRENCY : Field.STRIKE_CURRENCY, defined.currency());
+            if (!isLeg) {
+                requireSameUnderlying(defined);
+            }
+        } else if (defined != null && defined.kind() == Kind.BOND) {
+            requireSameMaturity(block.date(), defined);
+        }
+    }
+
+    /** With no Currency, the shard compares the settlement's with the instrument's once that is defined. */
+    private void checkUndefined() {
+        String currency = heading.currency();
+        if (currency.isEmpty()) {
+            currency = heading.settlementCurrency();
+            securities.claimCurrency(name, currency);
+        }
+        checkSettlement(heading, currency);
+    }
+
+    private void checkOutright(@Nullable Instrument defined) {
+        if (defined != null) {
+            requireAbsent(heading.report(), END_DATE, "the end of a loan, which is not booked");
+        }
+        // The settlement's date has been checked, if there is one.
+        if (!heading.report().states(Field.SETTL_DATE) && !heading.report().states(Field.SETTL_TYPE)) {
+            requireAbsent(heading.report(), Field.LAST_FORWARD_POINTS, "a forward's, and the trade is booked as spot");
+        }
+    }
+
+    private void requireSameMonth(InstrumentFields block, Field settles, @Nullable Instrument defined) {
+        boolean isItsMonth = tags.first(block.month()).startsWith(tags.first(settles));
+        if (tags.states(settles) && !isItsMonth && (isFoundByTerms(block) || isBond(defined))) {
+            throw tags.invalid(settles, "the month by which " + name + " was found");
+        }
+    }
+
+    private static boolean isBond(@Nullable Instrument defined) {
+        return defined != null && defined.kind() == Kind.BOND;
+    }
+
+    private void requireSameByOtherIds(Field id, Field source, @Nullable Instrument defined) {
+        for (Tags entry : tags.has(id) ? tags.from(id) : List.<Tags>of()) {
+            Instrument other =
+                    UNIQUE_ID_SOURCES.contains(entry.first(source)) ? securities.definition(entry.first(id)) : null;
+            boolean mayBeItsUnderlying =
+                    defined == null || (other != null && other.instrument().equals(defined.underlying()));
+            if (other != null && !other.equals(defined) && !mayBeItsUnderlying) {
+                throw entry.invalid(id, "a name of " + name + ", but of " + other.instrument());
+            }
+        }
+    }
+
+    /** A series that a corporate action has adjusted can have the root, strike and expiry of a standard one. */
+    private void requireStandardSeries(InstrumentFields block, Field attribute) {
+        if (!STANDARD_SERIES.contains(tags.first(attribute)) && isFoundByTerms(block)) {
+            throw tags.invalid(attribute, "that of a standard series, as which " + name + " was found");
+        }
+    }
+
+    private boolean isFoundByTerms(InstrumentFields block) {
+        return !name.equals(tags.first(block.symbol()))
+                && !name.equals(tags.first(block.id()))
+                && !name.equals(tags.first(block.description()));
+    }
+
+    /** A name of another kind, such as a stock's for a future, may be only the product's code. */
+    private void requireSameUnderlying(Instrument option) {
+        if (!tags.has(Field.UNDERLYING_SYMBOL) || option.underlying() == null) {
+            return;
+        }
+        Instrument own = securities.definition(option.underlying());
+        List<Instrument> stated = tags.every(Field.UNDERLYING_SYMBOL)
+                .flatMap(symbol -> Stream.ofNullable(securities.definition(symbol)))
+                .filter(other -> own != null && other.kind() == own.kind())
+                .toList();
+        if (!stated.isEmpty() && !stated.contains(own)) {
+            throw tags.invalid(Field.UNDERLYING_SYMBOL, "that of " + name + ", " + option.underlying());
+        }
+    }
+
+    /** An issuer's bonds may share a Symbol. */
+    private void requireSameMaturity(Field field, Instrument bond) {
+        LocalDate stated = tags.states(field) ? tags.date(field).orElse(null) : null;
+        if (stated != null
+                && bond.expiry() != null
+                && Math.abs(stated.until(bond.expiry(), ChronoUnit.DAYS)) > MOST_DAYS_APART) {
+            throw tags.invalid(field, "that of " + name + ", " + bond.expiry());
+        }
+    }
+
+    private static void requireCurrency(Tags tags, Field field, String currency) {
+        if (!tags.has(field) || currency.isEmpty()) {
+            return;
+        }
+        String own = Denomination.of(currency).currency();
+        for (String stated : tags.every(field).toList()) {
+            if (!Denomination.of(stated).currency().equals(own)) {
+                throw new InvalidInputException(
+                        "%s is %s, and the trade is booked in %s: book the exchange of the two as a trade of its own"
+                                .formatted(field, stated, own));
+            }
+        }
+    }
+
+    private static void requireAbsent(Tags tags, Field field, String meaning) {
+        if (tags.states(field)) {
+            throw new InvalidInputException(field + " is " + meaning);
+        }
+    }
+}
