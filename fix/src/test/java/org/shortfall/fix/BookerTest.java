@@ -1058,24 +1058,21 @@ class BookerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "09:10:07.250, false",
-        "09:00:05.251, false",
-        "09:10:07, false",
-        "09:00:05.250, true",
-        "09:00:05, true",
-        "09:10:00, true",
-        "12:00:45.100, true"
-    })
-    void twoSourcesTradesAreTwoIfTheirOwnTimesSaySo(String time, boolean isFlagged) {
+    @ValueSource(
+            strings = {
+                "09:10:07.250",
+                "09:00:05.251",
+                "09:10:07",
+                "09:00:05.250",
+                "09:00:05",
+                "09:10:00",
+                "12:00:45.100"
+            })
+    void twoSourcesEqualTradesAreFlaggedWhateverTheirTimes(String time) {
         book(report("17=1|" + at(-1, "12:00:05.250")));
         restart(sessionOf("other", null));
         book(report("17=1|" + at(-1, time)));
-        if (isFlagged) {
-            assertFlagged("ACME 20");
-        } else {
-            assertHolds("ACME 20");
-        }
+        assertFlagged("ACME 20");
     }
 
     @Test

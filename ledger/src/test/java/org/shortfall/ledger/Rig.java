@@ -30,6 +30,7 @@ public final class Rig implements LedgerListener {
     BitSet dropped = new BitSet();
     int breaks;
     long epochNeededAtNs;
+    final IdentityStore store = IdentityStore.temporary();
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private final Random random;
     private boolean stepping;
@@ -86,7 +87,7 @@ public final class Rig implements LedgerListener {
                 executor(),
                 Stream.generate(this::executor).limit(workers).toList(),
                 this,
-                IdentityStore.temporary());
+                store);
         if (version != Version.V1) {
             ledger.apply(bytes(new Activation(version)));
         }

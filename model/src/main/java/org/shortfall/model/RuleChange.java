@@ -32,6 +32,9 @@ public enum RuleChange {
     // Price feeds.
 
     // Text identities.
+    EVERY_SOURCE_COMPARED(
+            V6,
+            "An ExecID is compared under all other sources whatever its time, and only so many sources may share it."),
 
     // Tokens.
 

@@ -209,7 +209,7 @@ public final class Replica {
         stream = new ShortfallStream(answers, stages.applyThread());
         warmUp = new WarmUp(desk.freshness(), progress, agreed);
         index = new FillIndex(
-                folder.fillIndex(), stages.index(), new IndexLinks(self, stages, environment, progress), boot);
+                folder.fillIndex(), stages.index(), new IndexLinks(self, stages, environment, progress), boot, random);
         Ledgers ledgers = new Ledgers(
                 settings.shard(),
                 stages,

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.storage.Recovery.Condition;
 import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.KeyHash;
 import org.shortfall.storage.identities.KeyedLog;
 import org.shortfall.storage.identities.SegmentFile;
 
@@ -74,7 +75,7 @@ class BackupTest {
     @Test
     void aDamagedFileOfReportsIsNamed() throws IOException {
         Queue<Runnable> tasks = new ArrayDeque<>();
-        IdentityStore store = new IdentityStore(node.folder.fillIndex(), 1, tasks::add, tasks::add);
+        IdentityStore store = new IdentityStore(node.folder.fillIndex(), new KeyHash(1, 2), 1, tasks::add, tasks::add);
         KeyedLog log = store.create(7);
         for (byte key = 1; key < 50; key++) {
             log.put(new byte[] {key}, new byte[1000]);

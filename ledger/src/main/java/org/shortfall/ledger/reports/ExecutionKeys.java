@@ -14,11 +14,12 @@ public final class ExecutionKeys {
     private final KeptReports kept;
     private final KeptCodec codec;
     private final ByteWriter out = new ByteWriter();
-    private final KeyBatch keys = new KeyBatch();
+    private final KeyBatch keys;
     private final LongArrayList days = new LongArrayList();
     private final IntArrayList sourcesAndAccounts = new IntArrayList();
 
-    ExecutionKeys(KeptReports kept, KeptCodec codec) {
+    ExecutionKeys(KeptReports kept, KeptCodec codec, KeyBatch keys) {
+        this.keys = keys;
         this.kept = kept;
         this.codec = codec;
     }
@@ -31,7 +32,7 @@ public final class ExecutionKeys {
 
     /** Returns the identity's row. The trade date is in days since 1970, and the ExecID in UTF-8. */
     public int add(long day, int source, int account, boolean isSell, byte[] execId, int offset, int length) {
-        writeKey(source, account, isSell, execId, offset, length);
+        out.clear().varint(source).varint(account).bool(isSell).varint(length).raw(execId, offset, length);
         if (!days.containsLong(day) && days.size() < ExecutionId.KEPT_TRADE_DATES) {
             days.addLong(day);
         }
@@ -40,26 +41,22 @@ public final class ExecutionKeys {
         return keys.add(day, out.array(), out.size());
     }
 
-    private void writeKey(int source, int account, boolean isSell, byte[] execId, int offset, int length) {
-        out.clear().varint(source).varint(account).bool(isSell).varint(length).raw(execId, offset, length);
+    /** Precedes {@link #readAhead}, for a row that {@link #isUnderOtherSource} will be asked about. */
+    public void expectOtherSources(int row) {
+        ReportLog log = kept.find(keys.logOf(row));
+        if (log != null && hasOtherSource(log, row)) {
+            keys.probeForAnySource(row);
+        }
     }
 
-    /** Whether another source has a report under the rest of the row's identity. */
-    public boolean isUnderOtherSource(int row, boolean isSell, byte[] execId, int offset, int length) {
+    /** Whether another source has a report under the rest of the row's identity. It takes no further probe. */
+    public boolean isUnderOtherSource(int row) {
         ReportLog log = kept.find(keys.logOf(row));
-        if (log == null) {
-            return false;
-        }
-        int account = sourcesAndAccounts.getInt(2 * row + 1);
-        for (int source : log.sourcesOf(account)) {
-            if (source != sourcesAndAccounts.getInt(2 * row)) {
-                writeKey(source, account, isSell, execId, offset, length);
-                if (log.records.get(out.toArray()) != null) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return log != null && hasOtherSource(log, row) && keys.sourcesOfNamesakes(log.records, row).length > 0;
+    }
+
+    private boolean hasOtherSource(ReportLog log, int row) {
+        return log.hasSourceBesides(sourcesAndAccounts.getInt(2 * row), sourcesAndAccounts.getInt(2 * row + 1));
     }
 
     /** Probes for all rows at once, so that their cache misses overlap. */

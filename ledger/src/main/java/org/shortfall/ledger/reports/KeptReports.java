@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
@@ -28,6 +29,7 @@ import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.KeyBatch;
 import org.shortfall.storage.identities.KeyedLog;
 
 /**
@@ -39,6 +41,9 @@ public final class KeptReports implements Section {
 
     /** Before version 4 a log was full at this size. */
     private static final long FORMER_FULL_BYTES = 3L << 30;
+
+    /** Before version 6 only so many of an account's sources were compared. */
+    private static final int FORMER_COMPARED_SOURCES = 64;
 
     public final LateReports late = new LateReports();
 
@@ -150,10 +155,22 @@ public final class KeptReports implements Section {
         return sightings(ids);
     }
 
-    /** See {@link ReportLog#sourcesOf}. */
-    public int[] sourcesOf(long day, int account) {
-        ReportLog log = find(day);
-        return log == null ? new int[0] : log.sourcesOf(account);
+    /** The other sources that have a report with this date, ExecID, account and side. */
+    public List<String> otherSourcesOf(ExecutionId id) {
+        ReportLog log = find(logKey(id));
+        int account = names.accounts().id(id.account());
+        int source = names.sources().id(id.source());
+        if (log == null || account < 0 || source < 0 || !log.hasSourceBesides(source, account)) {
+            return List.of();
+        }
+        int[] sources = log.records.sourcesOfNamesakes(codec.key(id));
+        int lastCompared = sources.length == 0 || isInEffect.test(RuleChange.EVERY_SOURCE_COMPARED)
+                ? Integer.MAX_VALUE
+                : log.lastOfFirstSources(FORMER_COMPARED_SOURCES, account);
+        return IntStream.of(sources)
+                .filter(other -> other <= lastCompared)
+                .mapToObj(names.sources()::name)
+                .toList();
     }
 
     /** The accounts that have a kept report from this source. */
@@ -177,6 +194,14 @@ public final class KeptReports implements Section {
         if (id instanceof ExecutionId text && isTooOld(logKey(id))) {
             throw new InvalidInputException("trade date %s is too old: identities are kept for %d trade dates, from %s"
                     .formatted(text.tradeDate(), dates.size(), LocalDate.ofEpochDay(dates.firstKey())));
+        }
+        if (id instanceof ExecutionId text
+                && isInEffect.test(RuleChange.EVERY_SOURCE_COMPARED)
+                && otherSourcesOf(text).size() >= ExecutionId.MOST_SOURCES
+                && get(id) == null) {
+            throw new InvalidInputException(
+                    "%d other sources have ExecID %s for this account, side and trade date, which is the limit: give each execution an ExecID of its own"
+                            .formatted(ExecutionId.MOST_SOURCES, text.execId()));
         }
     }
 
@@ -222,7 +247,7 @@ public final class KeptReports implements Section {
 
     /** A new, empty batch, which is meant to be used again and again. */
     public ExecutionKeys newBatch() {
-        return new ExecutionKeys(this, codec);
+        return new ExecutionKeys(this, codec, new KeyBatch(store));
     }
 
     boolean isFull(ReportLog log) {

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -13,16 +12,11 @@ import org.shortfall.storage.identities.KeyedLog;
 
 /** The reports of one trade date or numbered source, and for a date the accounts that each source has reported on. */
 final class ReportLog {
-    /** Each execution is looked for under every one, so a sender that names a source for each row must not make them many. */
-    private static final int MOST_COMPARED_SOURCES = 64;
-
-    private static final int[] NONE = {};
-
     final KeyedLog records;
     private @Nullable BitSet[] accountsBySource = {};
 
-    /** The same by account, in ascending order. */
-    private final Int2ObjectHashMap<int[]> sourcesByAccount = new Int2ObjectHashMap<>();
+    private final BitSet accountsWithASource = new BitSet();
+    private final BitSet accountsWithSeveralSources = new BitSet();
 
     ReportLog(KeyedLog records) {
         this.records = records;
@@ -32,18 +26,28 @@ final class ReportLog {
         BitSet accounts = ensure(source);
         if (!accounts.get(account)) {
             accounts.set(account);
-            sourcesByAccount.put(
-                    account,
-                    IntStream.concat(IntStream.of(sourcesOf(account)), IntStream.of(source))
-                            .sorted()
-                            .limit(MOST_COMPARED_SOURCES)
-                            .toArray());
+            (accountsWithASource.get(account) ? accountsWithSeveralSources : accountsWithASource).set(account);
         }
     }
 
-    /** The oldest of the sources that have reported on the account. The array is not to be changed. */
-    int[] sourcesOf(int account) {
-        return sourcesByAccount.getOrDefault(account, NONE);
+    /** Whether any source but this one has reported on the account. */
+    boolean hasSourceBesides(int source, int account) {
+        return accountsWithSeveralSources.get(account)
+                || (accountsWithASource.get(account) && !hasReported(source, account));
+    }
+
+    /** The highest id among the first so many sources that have reported on the account. */
+    int lastOfFirstSources(int count, int account) {
+        return IntStream.range(0, accountsBySource.length)
+                .filter(source -> hasReported(source, account))
+                .skip(count - 1L)
+                .findFirst()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    private boolean hasReported(int source, int account) {
+        BitSet accounts = source < accountsBySource.length ? accountsBySource[source] : null;
+        return accounts != null && accounts.get(account);
     }
 
     /** A text identity's key begins with its source and its account. */

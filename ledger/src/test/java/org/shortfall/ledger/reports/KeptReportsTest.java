@@ -26,6 +26,7 @@ import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.QuantityCode;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.KeyHash;
 
 class KeptReportsTest {
     private static final LocalDate DATE = LocalDate.of(2027, 1, 4);
@@ -110,7 +111,7 @@ class KeptReportsTest {
         };
         return new KeptReports(
                 names,
-                new IdentityStore(FileDisk.open(folder.resolve(name)), segmentPages, inTurn, inTurn),
+                new IdentityStore(FileDisk.open(folder.resolve(name)), new KeyHash(1, 2), segmentPages, inTurn, inTurn),
                 _ -> true,
                 () -> 0);
     }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -19,6 +20,7 @@ import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.storage.Disk;
 import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.KeyHash;
 import org.shortfall.storage.identities.SegmentFile;
 
 /** A replica's store of identities: the originals of numbered fills, and the segments of kept reports. Any thread may call it. The work is done on one executor, in the order of the calls. */
@@ -29,6 +31,7 @@ public final class FillIndex implements OriginalSink {
     private record Parts(LocalIndex local, Searches searches, ReportFiles reports, Refill refill) {}
 
     private final Disk disk;
+    private final KeyHash keyHash;
     private final Executor executor;
     private final AtomicInteger waitingBlocks = new AtomicInteger();
     private final AtomicInteger unreviewedSkips = new AtomicInteger();
@@ -39,9 +42,10 @@ public final class FillIndex implements OriginalSink {
     private volatile long missingSegments;
     private volatile boolean hasGap;
 
-    /** {@code boot} must differ at each start. */
-    public FillIndex(Disk disk, Executor executor, IndexHost host, long boot) {
+    /** {@code boot} must differ at each start, and a sender must not be able to predict {@code random}. */
+    public FillIndex(Disk disk, Executor executor, IndexHost host, long boot, RandomGenerator random) {
         this.disk = disk;
+        keyHash = KeyHash.ofRunsIn(List.of(disk), random);
         this.executor = executor;
         executor.execute(() -> {
             LocalIndex local = new LocalIndex(disk, host::log);
@@ -56,7 +60,7 @@ public final class FillIndex implements OriginalSink {
 
     /** The store for a new ledger, which replaces the last. */
     public IdentityStore newStore(int segmentPages, Executor ledgerThread, UnaryOperator<Executor> guard) {
-        IdentityStore store = new IdentityStore(disk, segmentPages, ledgerThread, guard.apply(executor));
+        IdentityStore store = new IdentityStore(disk, keyHash, segmentPages, ledgerThread, guard.apply(executor));
         executor.execute(() -> Objects.requireNonNull(parts).reports.begin(store));
         store.whenMissing(() -> runAndReview(_ -> {}));
         return store;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.ledger.identity.Numbering;
@@ -17,7 +18,7 @@ class FillIndexTest implements IndexHost {
     @Test
     void aSlowDiskHoldsTheLedgerBackAndLosesNoOriginal(@TempDir Path folder) {
         Queue<Runnable> tasks = new ArrayDeque<>();
-        FillIndex index = new FillIndex(FileDisk.open(folder), tasks::add, this, 1);
+        FillIndex index = new FillIndex(FileDisk.open(folder), tasks::add, this, 1, new Random(1));
         MadeUpOriginals shard = new MadeUpOriginals(Numbering.ONE_IN_TEN);
         long count = 1030L * ROWS;
         for (long first = 0; first < count; first += ROWS) {

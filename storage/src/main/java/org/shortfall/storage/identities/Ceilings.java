@@ -13,19 +13,16 @@ final class Ceilings {
     private static final int FAMILIES = 128;
     static final int BYTES = SOURCES * FAMILIES * 2 * Long.BYTES;
 
-    /** An execution's key is the varints of its source, account, side and length, and then the ExecID. */
-    private static final int VARINTS_BEFORE_ID = 4;
-
     private final long[] words = new long[BYTES / Long.BYTES];
 
     /** True only if the key was never added. */
     boolean isAbove(byte[] key, int from, int to) {
-        int id = startOfId(key, from, to);
+        int id = KeyLayout.startOfId(key, from, to);
         return isAbove(slotOf(key, from, id, to), highOf(key, id, to), Hashing.wordBefore(key, id, to));
     }
 
     void add(byte[] key, int from, int to) {
-        int id = startOfId(key, from, to);
+        int id = KeyLayout.startOfId(key, from, to);
         raise(slotOf(key, from, id, to), highOf(key, id, to), Hashing.wordBefore(key, id, to));
     }
 
@@ -62,13 +59,5 @@ final class Ceilings {
         long start = id == to ? 0 : Hashing.of(key, id, Math.max(id, to - 2 * Long.BYTES)) + key[id];
         long family = Hashing.mix(start, ((long) key[from] << Short.SIZE | (to - id)) << Byte.SIZE);
         return 2 * ((key[from] & (SOURCES - 1)) * FAMILIES + (int) Hashing.scale(family, FAMILIES));
-    }
-
-    private static int startOfId(byte[] key, int from, int to) {
-        int at = from;
-        for (int ended = 0; ended < VARINTS_BEFORE_ID && at < to; at++) {
-            ended += ~key[at] >>> (Integer.SIZE - 1);
-        }
-        return at;
     }
 }

@@ -11,7 +11,7 @@ import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.StorageException;
 
 /**
- * A run's Bloom filter, mapped from its file. A key sets one bit in each word of one cache line. A flipped bit would book a
+ * A run's Bloom filter, mapped from its file. A key's group sets one bit in each word of one cache line. A flipped bit would book a
  * repeat twice, and the file can change under the mapping at any time. So each chunk is checked before its first use, by
  * whichever thread comes first. That leaves a seal for each line in the process's own memory, which every probe compares.
  */
@@ -56,24 +56,28 @@ final class Filter {
 
     /** Each six bits of this, from the top, choose the key's bit in one word. */
     static long patternOf(long hash) {
-        return (hash >>> Hashing.SPARE_BITS) * 0x9E3779B97F4A7C15L;
+        return (hash >>> KeyHash.BITS_BELOW_GROUP) * 0x9E3779B97F4A7C15L;
     }
 
     static int bitOf(long pattern, int word) {
         return (int) (pattern >>> (Long.SIZE - 6 * (word + 1)));
     }
 
-    /** A hash that the run has more than once sets this pattern too, in the same line. */
+    /** A group that the run has more than once sets this pattern too, in the same line. */
     static long secondPatternOf(long hash) {
-        return Hashing.mix(hash, 0);
+        return Hashing.mix(KeyHash.groupOf(hash), 0);
     }
 
     boolean mayHave(long hash) {
-        return has(Hashing.scale(hash, lines), patternOf(hash));
+        return has(lineOf(hash), patternOf(hash));
     }
 
     boolean mayHaveTwice(long hash) {
-        return has(Hashing.scale(hash, lines), secondPatternOf(hash));
+        return has(lineOf(hash), secondPatternOf(hash));
+    }
+
+    private long lineOf(long hash) {
+        return Hashing.scale(KeyHash.groupOf(hash), lines);
     }
 
     /** Each word is read once, so that what is tested is what was sealed. */
@@ -96,7 +100,7 @@ final class Filter {
     void fetch(long[] hashes, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            long line = Hashing.scale(hashes[i], lines);
+            long line = lineOf(hashes[i]);
             sum += sealOf(line) + words.getAtIndex(WORD, line * LINE_WORDS);
         }
         fetched = sum;

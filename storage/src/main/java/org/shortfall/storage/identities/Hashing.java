@@ -6,18 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
-/** The hashes in the store's files. Changing one changes their format. */
+/** The hashes in the store's files that need no secret, unlike a {@link KeyHash}. Changing one changes their format. */
 final class Hashing {
-    /** A key's hash has these low bits clear, which leaves an entry of twelve bytes room for an address. */
-    static final int SPARE_BITS = 8;
-
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Hashing() {}
-
-    static long ofKey(byte[] bytes, int from, int to) {
-        return of(bytes, from, to) & -(1L << SPARE_BITS);
-    }
 
     static long of(byte[] bytes, int from, int to) {
         long hash = (long) to - from;

@@ -3,6 +3,7 @@ package org.shortfall.storage.identities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class HeapRecords {
     /** The lowest place that is still here. A place is a segment's number, counted from one, and a row. */
     private long firstPlace;
 
-    /** A chain's first place, under a bit for each of its hashes, which spares most new keys the walk. */
+    /** A chain's first place, under a bit for each of its groups, which spares most new keys the walk. */
     private long[] heads = new long[HEADS_PER_ROW];
 
     private int headsPerRow = HEADS_PER_ROW;
@@ -51,16 +52,51 @@ final class HeapRecords {
     }
 
     byte @Nullable [] get(long hash, byte[] key, int from, int to) {
-        long head = heads[slotOf(hash)];
-        for (long place = (head & bitOf(hash)) == 0 ? 0 : head & PLACE_MASK; place >= firstPlace; ) {
-            HeapSegment segment = segments.get((int) ((place - firstPlace) >>> ROW_BITS));
-            int row = (int) place & ((1 << ROW_BITS) - 1);
-            if (segment.hashes[row] == hash && Page.hasKey(segment.bytes, segment.offsets[row], key, from, to)) {
-                return Page.value(segment.bytes, segment.offsets[row]);
+        for (long place = newestOf(hash); place >= firstPlace; place = earlierThan(place, hash)) {
+            HeapSegment segment = segmentAt(place);
+            int at = segment.offsets[rowAt(place)];
+            if (segment.hashes[rowAt(place)] == hash && Page.hasKey(segment.bytes, at, key, from, to)) {
+                return Page.value(segment.bytes, at);
             }
-            place = segment.links[row];
         }
         return null;
+    }
+
+    boolean hasGroupOf(long hash) {
+        return newestOf(hash) >= firstPlace;
+    }
+
+    /** Gives the bytes and the offset of each record in the hash's group. */
+    void forEachInGroupOf(long hash, ObjIntConsumer<byte[]> action) {
+        for (long place = newestOf(hash); place >= firstPlace; place = earlierThan(place, hash)) {
+            action.accept(segmentAt(place).bytes, segmentAt(place).offsets[rowAt(place)]);
+        }
+    }
+
+    /** The newest place of the hash's group, which is below the first if there is none. */
+    private long newestOf(long hash) {
+        long head = heads[slotOf(hash)];
+        return (head & bitOf(hash)) == 0 ? 0 : skipOtherGroups(head & PLACE_MASK, hash);
+    }
+
+    private long earlierThan(long place, long hash) {
+        return skipOtherGroups(segmentAt(place).links[rowAt(place)], hash);
+    }
+
+    private long skipOtherGroups(long from, long hash) {
+        long place = from;
+        while (place >= firstPlace && KeyHash.groupOf(segmentAt(place).hashes[rowAt(place)] ^ hash) != 0) {
+            place = segmentAt(place).links[rowAt(place)];
+        }
+        return place;
+    }
+
+    private HeapSegment segmentAt(long place) {
+        return segments.get((int) ((place - firstPlace) >>> ROW_BITS));
+    }
+
+    private static int rowAt(long place) {
+        return (int) place & ((1 << ROW_BITS) - 1);
     }
 
     /** Returns the segment that had no room for the record, and is sealed now. */
@@ -138,11 +174,11 @@ final class HeapRecords {
     }
 
     private int slotOf(long hash) {
-        return (int) (hash >>> Hashing.SPARE_BITS) & (heads.length - 1);
+        return (int) (hash >>> KeyHash.BITS_BELOW_GROUP) & (heads.length - 1);
     }
 
     private static long bitOf(long hash) {
-        return 1L << (PLACE_BITS + Hashing.scale(hash, Long.SIZE - PLACE_BITS));
+        return 1L << (PLACE_BITS + Hashing.scale(KeyHash.groupOf(hash), Long.SIZE - PLACE_BITS));
     }
 
     private static long placeOf(int segment, int row) {

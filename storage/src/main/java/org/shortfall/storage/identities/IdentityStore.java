@@ -1,6 +1,7 @@
 package org.shortfall.storage.identities;
 
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class IdentityStore implements AutoCloseable {
     /** Enough for a second at ten times the peak. */
     private static final int MOST_WAITING_SEGMENTS = 24;
 
+    final KeyHash keyHash;
     final PageCache pages;
     final Queue<HeapSegment> spares = new ArrayDeque<>();
 
@@ -38,15 +40,22 @@ public final class IdentityStore implements AutoCloseable {
     private final AtomicInteger waitingSegments = new AtomicInteger();
     private final List<Runnable> awaitingRoom = new ArrayList<>();
     private final List<KeyedLog> logs = new ArrayList<>();
+    private long probes;
     private long blocksRead;
 
     /** @param segmentPages must be the same at every replica of a shard */
-    public IdentityStore(Disk disk, int segmentPages, Executor ledgerThread, Executor background) {
-        this(new StoreFolder(disk), segmentPages, ledgerThread, background, () -> {});
+    public IdentityStore(Disk disk, KeyHash keyHash, int segmentPages, Executor ledgerThread, Executor background) {
+        this(new StoreFolder(disk), keyHash, segmentPages, ledgerThread, background, () -> {});
     }
 
     private IdentityStore(
-            StoreFolder folder, int segmentPages, Executor ledgerThread, Executor background, Runnable afterClose) {
+            StoreFolder folder,
+            KeyHash keyHash,
+            int segmentPages,
+            Executor ledgerThread,
+            Executor background,
+            Runnable afterClose) {
+        this.keyHash = keyHash;
         this.folder = folder;
         this.segmentPages = segmentPages;
         this.ledgerThread = ledgerThread;
@@ -88,6 +97,7 @@ public final class IdentityStore implements AutoCloseable {
         TemporaryFolder scratch = new TemporaryFolder();
         IdentityStore store = new IdentityStore(
                 new StoreFolder(scratch::create, borrowed),
+                KeyHash.ofRunsIn(borrowed, new SecureRandom()),
                 segmentPages,
                 Runnable::run,
                 new CallerRuns(),
@@ -149,6 +159,11 @@ public final class IdentityStore implements AutoCloseable {
      */
     public void sweep(long position, long oldestSnapshotPosition) {
         keeper.sweep(position, oldestSnapshotPosition);
+    }
+
+    /** How many keys the ledger's thread has hashed, to look them up or to add them. */
+    public long probes() {
+        return probes;
     }
 
     /** How often the ledger's thread has read a run's entries, for a repeat or because a filter erred. */
@@ -226,9 +241,14 @@ public final class IdentityStore implements AutoCloseable {
         return folder.has(segment.name());
     }
 
-    long[] addressesOf(Run run, long hash) {
+    long hashForProbe(byte[] key, int length) {
+        probes++;
+        return keyHash.of(key, 0, length);
+    }
+
+    long[] addressesOf(Run run, long lowestHash, long highestHash) {
         blocksRead++;
-        return run.addressesOf(hash, block);
+        return run.addressesOf(lowestHash, highestHash, block);
     }
 
     private void release(int segments) {

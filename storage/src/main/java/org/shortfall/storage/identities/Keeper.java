@@ -35,7 +35,7 @@ final class Keeper {
 
     void open(KeyedLog log, long[] digests) {
         if (!retired) {
-            logs.put(log, new LogFiles(log.id, log.segmentBytes, folder, digests));
+            logs.put(log, new LogFiles(log.id, log.segmentBytes, folder, store.keyHash, digests));
             queueStep();
         }
     }

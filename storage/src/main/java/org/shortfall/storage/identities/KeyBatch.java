@@ -7,11 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys that are probed together, so that their cache misses overlap. It allocates nothing once it has grown. */
 public final class KeyBatch {
+    private final IdentityStore store;
     private byte[] bytes = {};
     private int[] ends = {0};
     private long[] hashes = {};
     private long[] logs = {};
     private int size;
+    /** The rows whose namesakes will be asked for. A source's ceiling says nothing of those. */
+    private boolean[] forAnySource = {};
 
     /** For each row, the index in {@link #probed} of runs that lack its key, or zero. */
     private int[] ruledOutIn = {};
@@ -25,7 +28,8 @@ public final class KeyBatch {
     @SuppressWarnings("unused")
     private long prefetched;
 
-    public KeyBatch() {
+    public KeyBatch(IdentityStore store) {
+        this.store = store;
         clear();
     }
 
@@ -45,11 +49,17 @@ public final class KeyBatch {
             bytes = Arrays.copyOf(bytes, 2 * (from + length));
         }
         System.arraycopy(key, 0, bytes, from, length);
-        hashes[size] = Hashing.ofKey(key, 0, length);
+        hashes[size] = store.hashForProbe(key, length);
         logs[size] = log;
         ruledOutIn[size] = 0;
+        forAnySource[size] = false;
         ends[size + 1] = from + length;
         return size++;
+    }
+
+    /** Makes {@link #readAhead} probe for the row's namesakes too, so that {@link #sourcesOfNamesakes} is quick. */
+    public void probeForAnySource(int row) {
+        forAnySource[row] = true;
     }
 
     public long logOf(int row) {
@@ -73,7 +83,7 @@ public final class KeyBatch {
         for (int row = 0; row < size; row++) {
             if (logs[row] == log.id) {
                 ruledOutIn[row] = mark;
-                if (!runs.ceilings.isAbove(bytes, ends[row], ends[row + 1])) {
+                if (forAnySource[row] || !runs.ceilings.isAbove(bytes, ends[row], ends[row + 1])) {
                     candidates[count] = row;
                     candidateHashes[count++] = hashes[row];
                 }
@@ -95,6 +105,12 @@ public final class KeyBatch {
     /** Right whatever was put since {@link #readAhead}, and without it too. */
     public byte @Nullable [] get(KeyedLog log, int row) {
         return log.get(hashes[row], bytes, ends[row], ends[row + 1], probed.get(ruledOutIn[row]));
+    }
+
+    /** See {@link KeyedLog#sourcesOfNamesakes(byte[])}. It is as right as {@link #get}. */
+    public int[] sourcesOfNamesakes(KeyedLog log, int row) {
+        Indexed ruledOut = forAnySource[row] ? probed.get(ruledOutIn[row]) : null;
+        return log.sourcesOfNamesakes(hashes[row], bytes, ends[row], ends[row + 1], ruledOut);
     }
 
     public void put(KeyedLog log, int row, byte[] value, int length) {
@@ -119,6 +135,7 @@ public final class KeyBatch {
         hashes = Arrays.copyOf(hashes, room);
         logs = Arrays.copyOf(logs, room);
         ruledOutIn = Arrays.copyOf(ruledOutIn, room);
+        forAnySource = Arrays.copyOf(forAnySource, room);
         candidates = new int[room];
         candidateHashes = new long[room];
         firstWords = new long[room];

@@ -2,6 +2,8 @@ package org.shortfall.storage.identities;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ public final class KeyedLog {
     private static final int PROBES_THAT_LOAD_FILTERS = 4096;
 
     private static final long NOWHERE = -1;
+    private static final int[] NO_SOURCES = {};
 
     /** A log at one moment: the digests of its sealed segments, and the pages of the open one. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -55,11 +58,16 @@ public final class KeyedLog {
     }
 
     public byte @Nullable [] get(byte[] key) {
-        return get(Hashing.ofKey(key, 0, key.length), key, 0, key.length, null);
+        return get(store.hashForProbe(key, key.length), key, 0, key.length, null);
+    }
+
+    /** The other sources that have a record under the rest of this key, in ascending order. It takes one probe. */
+    public int[] sourcesOfNamesakes(byte[] key) {
+        return sourcesOfNamesakes(store.hashForProbe(key, key.length), key, 0, key.length, null);
     }
 
     public void put(byte[] key, byte[] value) {
-        put(Hashing.ofKey(key, 0, key.length), key, 0, key.length, value, value.length);
+        put(store.hashForProbe(key, key.length), key, 0, key.length, value, value.length);
     }
 
     /** Its files stay for as long as a snapshot may name them. */
@@ -94,6 +102,45 @@ public final class KeyedLog {
             value = search(runs.ahead, hash, key, from, to);
         }
         return value != null || runs.equals(ruledOut) ? value : search(runs, hash, key, from, to);
+    }
+
+    /** @param ruledOut runs whose filters are known to lack the key's group */
+    int[] sourcesOfNamesakes(long hash, byte[] key, int from, int to, @Nullable Indexed ruledOut) {
+        Indexed runs = indexed;
+        boolean isInNoRun = runs == null
+                || (runs.equals(ruledOut) && (runs.ahead == null || isStillToCome(runs.ahead, hash, key, from, to)));
+        return isInNoRun && !recent.hasGroupOf(hash) ? NO_SOURCES : searchGroup(hash, key, from, to);
+    }
+
+    private int[] searchGroup(long hash, byte[] key, int from, int to) {
+        IntStream.Builder sources = IntStream.builder();
+        ObjIntConsumer<byte[]> compare = (page, at) -> {
+            if (KeyLayout.areNamesakes(key, from, to, page, at + Page.HEADER_BYTES, Page.keyEnd(page, at))) {
+                sources.add(KeyLayout.sourceOf(page, at + Page.HEADER_BYTES, Page.keyEnd(page, at)));
+            }
+        };
+        recent.forEachInGroupOf(hash, compare);
+        Indexed runs = indexed;
+        if (runs != null) {
+            if (runs.ahead != null && !isStillToCome(runs.ahead, hash, key, from, to)) {
+                forEachInGroupOf(hash, runs.ahead, compare);
+            }
+            runs.covers.forEach(cover -> forEachInGroupOf(hash, cover, compare));
+        }
+        return sources.build().sorted().distinct().toArray();
+    }
+
+    private void forEachInGroupOf(long hash, Cover cover, ObjIntConsumer<byte[]> action) {
+        if (cover.run().filter.mayHave(hash)) {
+            long[] addresses = store.addressesOf(cover.run(), KeyHash.groupOf(hash), hash | ~KeyHash.groupOf(-1));
+            // Records of one page then share its read.
+            Arrays.sort(addresses);
+            for (long address : addresses) {
+                if (cover.includes(address, segmentBytes)) {
+                    action.accept(pageAt(address), offsetOf(address));
+                }
+            }
+        }
     }
 
     void put(long hash, byte[] key, int from, int to, byte[] value, int valueLength) {
@@ -159,7 +206,7 @@ public final class KeyedLog {
     }
 
     /**
-     * True only if the run's one record of the key lies past the cover. A replay adds the records that the run's later segments
+     * True only if the run's one record of the key's group lies past the cover. A replay adds the records that the run's later segments
      * have already, so each is found just past the last, with no read of the index.
      */
     private boolean isStillToCome(Cover cover, long hash, byte[] key, int from, int to) {
@@ -194,7 +241,7 @@ public final class KeyedLog {
             }
             lastFound = NOWHERE;
         }
-        for (long address : store.addressesOf(cover.run(), hash)) {
+        for (long address : store.addressesOf(cover.run(), hash, hash)) {
             if (address >= cover.to() * segmentBytes) {
                 lastToCome = store.has(segmentOf(cover.run(), address)) ? address : NOWHERE;
                 comingIn = cover.run();

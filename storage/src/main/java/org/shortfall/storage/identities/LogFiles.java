@@ -36,6 +36,7 @@ final class LogFiles {
     private final long log;
     private final long segmentBytes;
     private final StoreFolder folder;
+    private final KeyHash keyHash;
     private final List<SegmentFile> segments = new ArrayList<>();
     private final NavigableSet<Integer> missing = new TreeSet<>();
     private final NavigableMap<Integer, HeapSegment> unindexed = new TreeMap<>();
@@ -50,7 +51,8 @@ final class LogFiles {
     private @Nullable SharedFilter shared;
     private int loadFiltersUntil = -1;
 
-    LogFiles(long log, long segmentBytes, StoreFolder folder, long[] digests) {
+    LogFiles(long log, long segmentBytes, StoreFolder folder, KeyHash keyHash, long[] digests) {
+        this.keyHash = keyHash;
         this.log = log;
         this.segmentBytes = segmentBytes;
         this.folder = folder;
@@ -175,7 +177,7 @@ final class LogFiles {
             RunName run = RunName.parse(name).orElse(null);
             if (run != null && run.log() == log && runs.stream().noneMatch(open -> open.name.equals(run))) {
                 try {
-                    runs.add(Run.open(folder, run));
+                    keepIfUsable(Run.open(folder, run));
                 } catch (DamagedFileException _) {
                     // Its segments are indexed again.
                 } catch (StorageException e) {
@@ -187,6 +189,16 @@ final class LogFiles {
             }
         }
         return true;
+    }
+
+    /** A run with another secret came from another node's folder, and its segments are indexed again. */
+    private void keepIfUsable(Run run) {
+        if (run.keyHash.equals(keyHash)) {
+            runs.add(run);
+        } else {
+            run.close();
+            folder.delete(run.name.toString());
+        }
     }
 
     private void adopt(RunName name) {
@@ -253,14 +265,14 @@ final class LogFiles {
             found.add(segment);
         }
         if (!found.isEmpty()) {
-            adopt(RunWriter.write(folder.own(), log, found));
+            adopt(RunWriter.write(folder.own(), keyHash, log, found));
         }
         return found.stream().mapToLong(segment -> segment.rows).sum();
     }
 
     private @Nullable HeapSegment read(SegmentFile segment) {
         try (DiskFile file = folder.open(segment.name())) {
-            return segment.read(file);
+            return segment.read(file, keyHash);
         } catch (DamagedFileException _) {
             folder.delete(segment.name());
             missing.add(segment.number());

@@ -20,8 +20,9 @@ final class Merge implements AutoCloseable {
                 .filter(RunCursor::next)
                 .toArray(RunCursor[]::new);
         unfinished = cursors.length;
+        Run first = inputs.getFirst().run();
         output = new RunWriter(
-                disk, inputs.getFirst().run().name.log(), inputs.getFirst().from(), digests, entries);
+                disk, first.keyHash, first.name.log(), inputs.getFirst().from(), digests, entries);
         inputs.forEach(input -> output.ceilings.addAll(input.run().ceilings));
     }
 

@@ -10,12 +10,13 @@ import org.shortfall.storage.StorageException;
 
 /**
  * The index of some neighbouring segments: an open file with the {@link RunLayout}. Runs are no part of the replicated state.
- * A node makes its own from the segments, and makes one again if it is lost. Two threads may read one.
+ * A node makes its own from the segments, and makes one again if it is lost, or has an earlier format or another secret. Two threads may read one.
  */
 final class Run implements AutoCloseable {
     final RunName name;
     final RunLayout layout;
     final long blocks;
+    final KeyHash keyHash;
     final long[] digests;
     final Ceilings ceilings = new Ceilings();
     final Filter filter;
@@ -33,6 +34,7 @@ final class Run implements AutoCloseable {
         int format = fixed.rewind().getInt();
         layout = new RunLayout(name.to() - name.from(), fixed.getLong());
         blocks = fixed.getLong();
+        keyHash = new KeyHash(fixed.getLong(), fixed.getLong());
         if (format != RunLayout.FORMAT
                 || layout.entries() <= 0
                 || layout.entries() > file.size()
@@ -64,17 +66,20 @@ final class Run implements AutoCloseable {
         }
     }
 
-    /** The addresses of the records whose keys have this hash, highest first. The buffer holds one block. */
-    long[] addressesOf(long hash, ByteBuffer buffer) {
+    /**
+     * The addresses of the records whose hashes lie between these two, which are of one group. Of equal hashes the highest
+     * address comes first. The buffer holds one block.
+     */
+    long[] addressesOf(long lowestHash, long highestHash, ByteBuffer buffer) {
         long[] found = {};
-        for (long block = Hashing.scale(hash, layout.homeBlocks()); ; block++) {
+        for (long block = Hashing.scale(KeyHash.groupOf(lowestHash), layout.homeBlocks()); ; block++) {
             read(block, buffer.clear());
             for (int at = 0; at < RunLayout.BLOCK_ENTRIES * RunLayout.ENTRY_BYTES; at += RunLayout.ENTRY_BYTES) {
                 long address = RunLayout.address(buffer, at);
-                int order = Long.compareUnsigned(RunLayout.hash(buffer, at), hash);
-                if (address < 0 || order > 0) {
+                long hash = RunLayout.hash(buffer, at);
+                if (address < 0 || Long.compareUnsigned(hash, highestHash) > 0) {
                     return found;
-                } else if (order == 0) {
+                } else if (Long.compareUnsigned(hash, lowestHash) >= 0) {
                     long[] earlier = found;
                     found = new long[earlier.length + 1];
                     found[0] = address;

@@ -4,17 +4,17 @@ import java.nio.ByteBuffer;
 
 /**
  * Where things are in a run's file: a header, the {@link Filter}, and blocks of entries in the order of their hashes. An
- * entry is a key's hash and one more than its record's address. It is in the block that its hash scales to or, if that is
+ * entry is a key's hash and one more than its record's address. It is in the block that its group scales to or, if that is
  * full, in the next with room. So a look-up mostly takes one read, and no directory is kept in memory.
  *
- * <p>The header has the format, the count of entries and of blocks, the segments' digests, the {@link Ceilings}, a checksum
+ * <p>The header has the format, the count of entries and of blocks, the {@link KeyHash}'s secret, the segments' digests, the {@link Ceilings}, a checksum
  * for each chunk of the filter, and its own checksum.
  *
  * @param entries the most that the run can have
  */
 record RunLayout(int segments, long entries) {
-    static final int FORMAT = 1;
-    static final int FIXED_HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
+    static final int FORMAT = 2;
+    static final int FIXED_HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES;
     static final int BLOCK_BYTES = 4096;
     static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
     static final int CHECKSUM_AT = BLOCK_BYTES - Integer.BYTES;
@@ -22,7 +22,7 @@ record RunLayout(int segments, long entries) {
     static final int BLOCKS_AT_ONCE = 64;
 
     private static final int MEAN_BLOCK_ENTRIES = 320;
-    private static final long ADDRESS_MASK = (1 << Hashing.SPARE_BITS) - 1;
+    private static final long ADDRESS_MASK = (1 << KeyHash.SPARE_BITS) - 1;
 
     long homeBlocks() {
         return Math.ceilDiv(entries, MEAN_BLOCK_ENTRIES);

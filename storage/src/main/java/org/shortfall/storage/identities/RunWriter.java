@@ -13,6 +13,7 @@ final class RunWriter implements AutoCloseable {
     final RunName name;
     final Ceilings ceilings = new Ceilings();
 
+    private final KeyHash keyHash;
     private final long[] digests;
     private final RunLayout layout;
     private final long homeBlocks;
@@ -29,10 +30,11 @@ final class RunWriter implements AutoCloseable {
     private final int[] checksums;
     private int chunk;
 
-    /** No key has this hash, as its spare bits are set. */
-    private long lastHash = -1;
+    /** No key has this group, as its low bits are set. */
+    private long lastGroup = -1;
 
-    RunWriter(Disk disk, long log, int from, long[] digests, long mostEntries) {
+    RunWriter(Disk disk, KeyHash keyHash, long log, int from, long[] digests, long mostEntries) {
+        this.keyHash = keyHash;
         this.digests = digests;
         name = RunName.of(log, from, digests);
         layout = new RunLayout(digests.length, mostEntries);
@@ -43,10 +45,10 @@ final class RunWriter implements AutoCloseable {
     }
 
     /** Indexes neighbouring segments. */
-    static RunName write(Disk disk, long log, List<HeapSegment> segments) {
+    static RunName write(Disk disk, KeyHash keyHash, long log, List<HeapSegment> segments) {
         int count = segments.stream().mapToInt(segment -> segment.rows).sum();
         long[] digests = segments.stream().mapToLong(HeapSegment::digest).toArray();
-        try (RunWriter run = new RunWriter(disk, log, segments.getFirst().number, digests, count)) {
+        try (RunWriter run = new RunWriter(disk, keyHash, log, segments.getFirst().number, digests, count)) {
             // Hashes are even, so a counting sort into as many places as there are rows leaves little for the insertion
             // sort.
             int[] ends = new int[count + 1];
@@ -94,19 +96,20 @@ final class RunWriter implements AutoCloseable {
     }
 
     void add(long hash, long address) {
-        for (long home = Hashing.scale(hash, homeBlocks); block < home; ) {
+        long group = KeyHash.groupOf(hash);
+        for (long home = Hashing.scale(group, homeBlocks); block < home; ) {
             endBlock();
         }
         RunLayout.put(blocks, blocks.position() + blockEntries * RunLayout.ENTRY_BYTES, hash, address);
         if (++blockEntries == RunLayout.BLOCK_ENTRIES) {
             endBlock();
         }
-        int line = (int) Hashing.scale(hash, lines);
+        int line = (int) Hashing.scale(group, lines);
         while (chunk < line / Filter.CHUNK_LINES) {
             endChunk();
         }
-        long pattern = hash == lastHash ? Filter.secondPatternOf(hash) : Filter.patternOf(hash);
-        lastHash = hash;
+        long pattern = group == lastGroup ? Filter.secondPatternOf(hash) : Filter.patternOf(hash);
+        lastGroup = group;
         int first = line % Filter.CHUNK_LINES * Filter.LINE_WORDS;
         for (int word = 0; word < Filter.LINE_WORDS; word++) {
             words[first + word] |= 1L << Filter.bitOf(pattern, word);
@@ -124,6 +127,7 @@ final class RunWriter implements AutoCloseable {
         }
         ByteBuffer header = ByteBuffer.allocate(layout.headerBytes());
         header.putInt(RunLayout.FORMAT).putLong(layout.entries()).putLong(block);
+        header.putLong(keyHash.secret0()).putLong(keyHash.secret1());
         Arrays.stream(digests).forEach(header::putLong);
         ceilings.writeTo(header);
         Arrays.stream(checksums).forEach(header::putInt);

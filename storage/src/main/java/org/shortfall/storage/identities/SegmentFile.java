@@ -61,7 +61,7 @@ public record SegmentFile(long log, int number, long digest) {
         }
     }
 
-    HeapSegment read(DiskFile file) {
+    HeapSegment read(DiskFile file, KeyHash keyHash) {
         HeapSegment segment = readPages(file);
         byte[] bytes = segment.bytes;
         for (int from = 0; from < bytes.length; from += Page.BYTES) {
@@ -69,7 +69,7 @@ public record SegmentFile(long log, int number, long digest) {
                     bytes,
                     from,
                     from + Page.BYTES,
-                    at -> segment.addRow(at, Hashing.ofKey(bytes, at + Page.HEADER_BYTES, Page.keyEnd(bytes, at))));
+                    at -> segment.addRow(at, keyHash.of(bytes, at + Page.HEADER_BYTES, Page.keyEnd(bytes, at))));
         }
         return segment;
     }

@@ -71,7 +71,7 @@ final class SharedFilter {
     }
 
     private int indexOf(long hash) {
-        return (int) Hashing.scale(hash, words.length);
+        return (int) Hashing.scale(KeyHash.groupOf(hash), words.length);
     }
 
     private static long maskOf(long hash) {

@@ -38,6 +38,14 @@ final class StoreFolder {
         this.own = own;
     }
 
+    static StoreFolder readOnly(List<Disk> borrowed) {
+        return new StoreFolder(
+                () -> {
+                    throw new IllegalStateException("the folders are only read");
+                },
+                borrowed);
+    }
+
     Disk own() {
         if (own == null) {
             own = maker.get();

@@ -19,7 +19,7 @@ class FilterTest {
     void aFileThatChangesAfterItsCheckIsNotBelieved(@TempDir Path folder) {
         Disk disk = FileDisk.open(folder);
         Queue<Runnable> tasks = new ArrayDeque<>();
-        IdentityStore store = new IdentityStore(disk, 1, tasks::add, tasks::add);
+        IdentityStore store = new IdentityStore(disk, new KeyHash(1, 2), 1, tasks::add, tasks::add);
         KeyedLog log = store.create(7);
         for (int id = 0; id < 1000; id++) {
             log.put(key(id), new byte[20]);

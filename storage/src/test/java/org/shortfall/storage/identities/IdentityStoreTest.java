@@ -13,17 +13,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.storage.DamagedFileException;
+import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.PendingFile;
 import org.shortfall.storage.SimulatedDisk;
 
 /** A log equals a map, whatever its background thread has done and whatever became of its files. */
 class IdentityStoreTest {
     private static final long LOG = 7;
+    private static final int SOURCES = 8;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Put(byte[] key, byte[] value) {}
@@ -32,6 +35,7 @@ class IdentityStoreTest {
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
     private final List<Put> journal = new ArrayList<>();
     private final Map<ByteBuffer, byte[]> model = new HashMap<>();
+    private final Random secrets = new Random(0);
     private Random random = new Random(1);
     private SimulatedDisk disk = new SimulatedDisk(1);
     private IdentityStore store = newStore();
@@ -119,6 +123,48 @@ class IdentityStoreTest {
     }
 
     @Test
+    void aRestartKeepsTheSecretOfItsRunsAndWritesNothing() {
+        fill(30, false);
+        KeyHash first = store.keyHash;
+        long operations = disk.operations();
+        restart();
+        assertThat(store.keyHash).isEqualTo(first);
+        assertThat(disk.operations()).isEqualTo(operations);
+    }
+
+    @Test
+    void runsOfTheFirstFormatAreMadeAgain() {
+        fill(30, false);
+        KeyHash first = store.keyHash;
+        for (String name : runNames()) {
+            try (DiskFile file = disk.open(name)) {
+                file.write(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, 1));
+            }
+        }
+        restart();
+        assertThat(store.keyHash).isNotEqualTo(first);
+        requireAll();
+    }
+
+    @Test
+    void runsWithAnotherNodesSecretAreMadeAgain() {
+        fill(30, false);
+        store = new IdentityStore(disk, new KeyHash(1, 2), 1, ledgerTasks::add, backgroundTasks::add);
+        log = restoreInto(store);
+        requireAll();
+        assertThat(runNames())
+                .isNotEmpty()
+                .allMatch(name -> Run.open(
+                                new StoreFolder(disk), RunName.parse(name).orElseThrow())
+                        .keyHash
+                        .equals(store.keyHash));
+    }
+
+    private List<String> runNames() {
+        return disk.list().stream().filter(name -> name.startsWith("lookup")).toList();
+    }
+
+    @Test
     void aDroppedLogsFilesStayUntilNoSnapshotNamesThem() {
         fill(10, true);
         List<String> files = disk.list();
@@ -159,7 +205,7 @@ class IdentityStoreTest {
     @Test
     void theSharedFilterMissesNoKeyAsRunsOutgrowIt() {
         List<byte[]> keys = new ArrayList<>();
-        KeyBatch batch = new KeyBatch();
+        KeyBatch batch = new KeyBatch(store);
         while (log.sizeBytes() < 600L * Page.BYTES) {
             batch.clear();
             for (int row = 0; row < 5000; row++) {
@@ -225,7 +271,8 @@ class IdentityStoreTest {
     }
 
     private IdentityStore newStore() {
-        return new IdentityStore(disk, 1, ledgerTasks::add, backgroundTasks::add);
+        return new IdentityStore(
+                disk, KeyHash.ofRunsIn(List.of(disk), secrets), 1, ledgerTasks::add, backgroundTasks::add);
     }
 
     private byte[] newKey(boolean rising) {
@@ -234,23 +281,42 @@ class IdentityStoreTest {
         return key;
     }
 
-    /** New keys, old ones with new values, and repeats within the batch. Runs come and go between its rows. */
+    private static byte[] underSource(int source, byte[] key) {
+        byte[] namesake = key.clone();
+        namesake[0] = (byte) source;
+        return namesake;
+    }
+
+    private int[] sourcesOfNamesakes(byte[] key) {
+        return IntStream.range(0, SOURCES)
+                .filter(source -> source != key[0] && model.containsKey(ByteBuffer.wrap(underSource(source, key))))
+                .toArray();
+    }
+
+    /** New keys, old ones with new values or under other sources, and repeats within the batch. Runs come and go between its rows. */
     private void addBatch(boolean rising) {
-        KeyBatch batch = new KeyBatch();
+        KeyBatch batch = new KeyBatch(store);
         List<byte[]> keys = new ArrayList<>();
         for (int row = 0; row < 200; row++) {
             int kind = journal.isEmpty() || keys.isEmpty() ? 2 : random.nextInt(10);
-            byte[] key = kind == 0
-                    ? journal.get(random.nextInt(journal.size())).key
-                    : kind == 1 ? keys.get(random.nextInt(row)) : newKey(rising);
+            byte[] key = switch (kind) {
+                case 0 -> journal.get(random.nextInt(journal.size())).key;
+                case 1 -> keys.get(random.nextInt(row));
+                case 3 -> underSource(random.nextInt(SOURCES), journal.get(random.nextInt(journal.size())).key);
+                default -> newKey(rising);
+            };
             keys.add(key);
             batch.add(LOG, key, key.length);
+            if (row % 2 == 0) {
+                batch.probeForAnySource(row);
+            }
         }
         batch.readAhead(log);
         for (int row = 0; row < keys.size(); row++) {
             byte[] expected = model.get(ByteBuffer.wrap(keys.get(row)));
             assertThat(batch.get(log, row)).isEqualTo(expected);
             assertThat(log.get(keys.get(row))).isEqualTo(expected);
+            assertThat(batch.sourcesOfNamesakes(log, row)).isEqualTo(sourcesOfNamesakes(keys.get(row)));
             byte[] value = new byte[1 + random.nextInt(100)];
             random.nextBytes(value);
             journal.add(new Put(keys.get(row), value));
@@ -286,9 +352,11 @@ class IdentityStoreTest {
         model.clear();
         for (int at = 0; at < journal.size(); at++) {
             Put put = journal.get(at);
+            int[] namesakes = sourcesOfNamesakes(put.key);
             byte[] before = model.put(ByteBuffer.wrap(put.key), put.value);
             if (at >= snapshotAt) {
                 assertThat(log.get(put.key)).isEqualTo(before);
+                assertThat(log.sourcesOfNamesakes(put.key)).isEqualTo(namesakes);
                 log.put(put.key, put.value);
                 if (at % 500 == 0) {
                     settle();

@@ -35,7 +35,7 @@ public final class StoreBench {
     private final boolean rising;
     private final byte[][] keys = new byte[BATCH][6 + ID_BYTES];
     private final byte[] value = new byte[20];
-    private final KeyBatch batch = new KeyBatch();
+    private KeyBatch batch;
     private IdentityStore store;
     private KeyedLog log;
 
@@ -43,6 +43,7 @@ public final class StoreBench {
         this.folder = folder;
         this.rising = rising;
         store = open();
+        batch = new KeyBatch(store);
         log = store.create(LOG);
     }
 
@@ -74,7 +75,8 @@ public final class StoreBench {
     }
 
     private IdentityStore open() {
-        return new IdentityStore(FileDisk.open(folder), IdentityStore.SEGMENT_PAGES, tasks::add, background);
+        return new IdentityStore(
+                FileDisk.open(folder), new KeyHash(1, 2), IdentityStore.SEGMENT_PAGES, tasks::add, background);
     }
 
     private void fill(long from, long to, long perSecond) throws IOException {
@@ -139,6 +141,7 @@ public final class StoreBench {
         backgroundCpuNs();
         long startNs = System.nanoTime();
         store = open();
+        batch = new KeyBatch(store);
         log = store.restore(LOG, frozen.segmentPages(), frozen.digests());
         for (int page = 0; page < frozen.openPages(); page++) {
             log.restore(frozen.openPage(page), _ -> {});

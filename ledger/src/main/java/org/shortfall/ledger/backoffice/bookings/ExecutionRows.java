@@ -82,6 +82,7 @@ public final class ExecutionRows implements FillJudge {
         boolean isSell = columns.isSell(row);
         keyOfRow[row] =
                 keys.add(day, source, account, isSell, execIds.array(), execIds.start(row), execIds.length(row));
+        keys.expectOtherSources(keyOfRow[row]);
         if (hasOrder(row)) {
             writeOrderId(LEGS, row);
             keys.add(day, source, account, true, orderId.array(), 0, orderId.size());
@@ -158,13 +159,7 @@ public final class ExecutionRows implements FillJudge {
                 && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
         return (choosesAForm && otherNames.areKnown())
                 || state.reports.mayBeDroppedSoon(rows.postings.executions().tradeDay(row))
-                || (otherSources.areCompared()
-                        && keys.isUnderOtherSource(
-                                keyOfRow[row],
-                                rows.postings.executions().isSell(row),
-                                execIds.array(),
-                                start,
-                                execIds.length(row)))
+                || (otherSources.areCompared() && keys.isUnderOtherSource(keyOfRow[row]))
                 || state.paddings.otherLengths(rows.sources[row], execIds.array(), start, execIds.length(row)) != 0
                 || (state.reports.unchargedUntilNs() != 0 && timeNs <= state.reports.unchargedUntilNs())
                 || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)

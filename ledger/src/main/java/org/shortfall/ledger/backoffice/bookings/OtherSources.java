@@ -2,12 +2,11 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import java.time.LocalDate;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.legacy.TimesApart;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.ExecutionId;
@@ -21,11 +20,6 @@ import org.shortfall.model.Trade;
  * alike, so both stay booked, and an operator decides.
  */
 record OtherSources(Sections state) {
-    private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MINUTE_NS = TimeUnit.MINUTES.toNanos(1);
-    private static final long ZONE_STEP_NS = 15 * MINUTE_NS;
-
     boolean areCompared() {
         return state.versions.has(RuleChange.TRADES_UNDER_TWO_SOURCES);
     }
@@ -89,34 +83,24 @@ record OtherSources(Sections state) {
     }
 
     private Stream<ExecutionId> namesakes(ExecutionId id, long day) {
-        return IntStream.of(state.reports.sourcesOf(day, state.names.accounts().id(id.account())))
-                .mapToObj(state.names.sources()::name)
-                .filter(source -> !source.equals(id.source()))
+        return state.reports.otherSourcesOf(id.onDay(day)).stream()
                 .map(source ->
                         new ExecutionId(source, LocalDate.ofEpochDay(day), id.execId(), id.account(), id.side()));
     }
 
     /** A file may give a trade as a correction has left it, and with no time or a rough one. One that is busted there has been moved to its new source. */
-    private static boolean areOne(Kept.Root own, Kept.Root other) {
+    private boolean areOne(Kept.Root own, Kept.Root other) {
         Trade ownNow = own.booked();
         Trade otherNow = other.booked();
         return ownNow != null
                 && otherNow != null
                 && own.original().exactQuantity().signum() != 0
-                && !areKnownApart(own.original().timeNs(), other.original().timeNs())
+                && (state.versions.has(RuleChange.EVERY_SOURCE_COMPARED)
+                        || !TimesApart.areKnownApart(
+                                own.original().timeNs(), other.original().timeNs()))
                 && Stream.of(own.original(), ownNow)
                         .anyMatch(
                                 trade -> haveSameFigures(trade, other.original()) || haveSameFigures(trade, otherNow));
-    }
-
-    /** A whole minute may be a rough time, and one past the millisecond that of a load. A copy may also be in the wrong zone. */
-    private static boolean areKnownApart(long oneNs, long otherNs) {
-        long apartNs = Math.abs(oneNs - otherNs);
-        long offZoneNs = Math.min(apartNs % ZONE_STEP_NS, ZONE_STEP_NS - apartNs % ZONE_STEP_NS);
-        boolean mayBeCut = oneNs % SECOND_NS == 0 || otherNs % SECOND_NS == 0;
-        return LongStream.of(oneNs, otherNs).allMatch(ns -> ns % MILLISECOND_NS == 0 && ns % MINUTE_NS != 0)
-                && apartNs >= MINUTE_NS
-                && offZoneNs >= (mayBeCut ? SECOND_NS : 1);
     }
 
     private static boolean haveSameFigures(Trade one, Trade other) {
