@@ -26,8 +26,8 @@ public interface LedgerListener {
     /** A split or an expiry date waits for an epoch of this time or later, however quiet the shard. None does if it is the largest long. */
     default void epochNeededAt(long timeNs) {}
 
-    /** The instruments that their own feeds do not name, those that they have ceased to, and those that are settled. It comes before the epoch that changed them. */
-    default void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {}
+    /** The instruments that their own feeds do not name, those of them whose marks are disputed, and those that are settled. It comes before the epoch that changed them. */
+    default void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {}
 
     /** The instrument's prices from before this time are lowered by a dividend. */
     default void wentEx(int instrument, long exTimeNs) {}

@@ -229,8 +229,8 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
-    public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
-        listener.unmentioned(instruments, dropped, settled);
+    public void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {
+        listener.unmentioned(instruments, disputed, settled);
     }
 
     @Override

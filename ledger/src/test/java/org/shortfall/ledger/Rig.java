@@ -27,7 +27,7 @@ public final class Rig implements LedgerListener {
     public final Ledger ledger;
     final List<Crossings> swept = new ArrayList<>();
     final List<ListedInstrument> listed = new ArrayList<>();
-    BitSet dropped = new BitSet();
+    BitSet disputed = new BitSet();
     int breaks;
     long epochNeededAtNs;
     final IdentityStore store = IdentityStore.temporary();
@@ -222,8 +222,8 @@ public final class Rig implements LedgerListener {
     }
 
     @Override
-    public void unmentioned(BitSet instruments, BitSet nowDropped, BitSet settled) {
-        dropped = nowDropped;
+    public void unmentioned(BitSet instruments, BitSet nowDisputed, BitSet settled) {
+        disputed = nowDisputed;
     }
 
     @Override

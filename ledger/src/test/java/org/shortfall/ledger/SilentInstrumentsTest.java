@@ -47,16 +47,41 @@ class SilentInstrumentsTest {
     }
 
     @Test
-    void thePriceDeskIsToldWhichWereDroppedAlsoAfterARestore() {
-        desk.restart();
-        assertThat(desk.rig.dropped.stream()).isEmpty();
+    void aDisputedMarkIsStaleThroughMentionsAndARestoreUntilItsNextTick() {
+        Epoch priced = Inputs.epoch(0, 102, Desk.SECOND);
+        desk.rig.apply(priced);
         mention("main");
-        drop("main");
-        assertThat(desk.rig.dropped.stream()).containsExactly(0);
+        dispute(priced.marks());
         desk.restart();
-        assertThat(desk.rig.dropped.stream()).containsExactly(0);
+        desk.rig.apply(priced);
         mention("main");
-        assertThat(desk.rig.dropped.stream()).isEmpty();
+        assertThat(desk.rig.disputed.stream()).containsExactly(0);
+        assertThat(staleReasons("A")).singleElement().asString().contains("another price than 102");
+
+        desk.rig.apply(Inputs.epoch(0, 101, 2 * Desk.SECOND));
+        assertThat(desk.rig.disputed.stream()).isEmpty();
+        mention("main");
+        assertThat(staleReasons("A")).isEmpty();
+    }
+
+    @Test
+    void aLaterPriceFromAFileEndsTheDisputeToo() {
+        Epoch priced = Inputs.epoch(0, 102, Desk.SECOND);
+        desk.rig.apply(priced);
+        dispute(priced.marks());
+        desk.tick("X", "101", 2);
+        mention("main");
+
+        assertThat(staleReasons("A")).isEmpty();
+    }
+
+    @Test
+    void aDisputeThatATickHasOvertakenFlagsNobody() {
+        desk.rig.apply(Inputs.epoch(0, 101, 2 * Desk.SECOND));
+        mention("main");
+        dispute(Inputs.epoch(0, 102, Desk.SECOND).marks());
+
+        assertThat(staleReasons("A")).isEmpty();
     }
 
     @Test
@@ -168,6 +193,13 @@ class SilentInstrumentsTest {
     private void mention(String feed) {
         desk.rig.apply(new Epoch(
                 0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(new Mentions(feed, List.of(0, 999)))));
+    }
+
+    private void dispute(Marks marks) {
+        desk.rig.apply(new PriceChain()
+                .encode(
+                        new Epoch(0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(), List.of(), marks),
+                        true));
     }
 
     private void drop(String feed) {

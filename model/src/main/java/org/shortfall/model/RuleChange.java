@@ -30,6 +30,7 @@ public enum RuleChange {
     // The option model.
 
     // Price feeds.
+    DISPUTED_MARKS(V6, "A mark that an image of its feed contradicts is stale until the next tick."),
 
     // Text identities.
     EVERY_SOURCE_COMPARED(

@@ -12,7 +12,8 @@ import org.shortfall.protocol.Marks;
  * A site that has missed ticks may get another price than the journal's for the same time. That is a later correction,
  * or a misprint whose correction its copy has lost. Only another site can tell which, so the others are asked.
  * If one objects, the feed may still have gone back to that price, so only a copy that agrees with the journal vouches for it.
- * If none does, the one that knew may be down or have restarted. So a copy does not vouch for a correction that it has not seen being made.
+ * If none does, the one that knew may be down or have restarted. So only a copy that saw the correction being made applies it.
+ * Any other has the journal's price {@linkplain DoubtedPrices doubted}.
  * journal/bugs/first-image-undoes-correction.md has the reasons.
  */
 final class Disputes {

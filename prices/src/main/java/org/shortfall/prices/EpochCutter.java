@@ -23,6 +23,7 @@ final class EpochCutter {
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
     private final Omissions omissions;
+    private final DoubtedPrices doubts;
     private final Watermarks proposed;
     private final Watermarks journaled;
     private final Marks.Builder marks = new Marks.Builder(1_024);
@@ -41,6 +42,7 @@ final class EpochCutter {
         journaled = desk.journaled;
         mentions = desk.mentions;
         omissions = desk.omissions;
+        doubts = desk.doubts;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -120,6 +122,15 @@ final class EpochCutter {
         pacer.proposed(nowNs);
         output.propose(
                 term,
-                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks.build(), watermarks, named, omissions.take()));
+                new Epoch(
+                        wallNs,
+                        boot,
+                        nowNs,
+                        undateAfterNs,
+                        marks.build(),
+                        watermarks,
+                        named,
+                        omissions.take(),
+                        doubts.takeDue(nowNs)));
     }
 }

@@ -24,15 +24,6 @@ import org.shortfall.protocol.Watermark;
 
 /** Checks this site's feed messages and passes on the ticks of defined instruments. */
 final class FeedIntake {
-    /**
-     * A correction that no copy saw being made is dated this late, so the journal keeps the doubt through any restart. A feed with a
-     * finer clock can give a tick such a date too, so the range is narrow and has no round number.
-     */
-    private static final long UNPROVEN_NS = 611;
-
-    /** A publisher may have dated the same tick a little later before its own restart. */
-    private static final long LATEST_UNPROVEN_NS = 619;
-
     static final int MAX_HELD_TICKS = 250_000;
 
     /** Leaves room for feeds that start before any of their instruments is defined. */
@@ -51,6 +42,7 @@ final class FeedIntake {
     private final MessageParts unfinished = new MessageParts();
     private final HeldTicks held = new HeldTicks();
     private final Disputes disputes;
+    private final DoubtedPrices doubts;
 
     /** By instrument, the ex time of its latest dividend. The journal has another price for any earlier tick. */
     final Map<Integer, Long> exTimesNs = new HashMap<>();
@@ -62,7 +54,9 @@ final class FeedIntake {
             Consumer<Arrival> arrivals,
             MentionTracker mentions,
             Timekeeper time,
-            Disputes disputes) {
+            Disputes disputes,
+            DoubtedPrices doubts) {
+        this.doubts = doubts;
         this.disputes = disputes;
         this.mentions = mentions;
         this.catalogue = catalogue;
@@ -167,7 +161,6 @@ final class FeedIntake {
         boolean mayCorrectTheJournal = !isBehindTheJournal(message);
         Map<Integer, Integer> disputedRows = new TreeMap<>();
         BitSet unseen = new BitSet();
-        BitSet unproven = new BitSet();
         long[] timesNs = new long[ticks.size()];
         for (int row = 0; row < timesNs.length; row++) {
             int id = catalogue.idOf(ticks, row);
@@ -178,28 +171,30 @@ final class FeedIntake {
             }
             long sourceNs = timesNs[row];
             boolean isFirstWord = isLatest && (message.image() ? latest.timeNs(id) < sourceNs : !latest.knows(id));
-            boolean meetsTheJournal = mayCorrectTheJournal
-                    && (isFirstWord || latest.isCorrectedBy(id, price, sourceNs))
+            boolean meetsTheJournal = (isFirstWord || latest.isCorrectedBy(id, price, sourceNs))
                     && Corrections.mayDate(sourceNs, table.journaledTimeNs(id));
-            if (meetsTheJournal && isFirstWord && price == table.journaledPrice(id)) {
+            if (meetsTheJournal && mayCorrectTheJournal && isFirstWord && price == table.journaledPrice(id)) {
                 latest.follow(id, sourceNs, table);
             }
             timesNs[row] = latest.date(id, price, sourceNs, isLatest);
-            if (isFirstWord && price == table.journaledPrice(id) && isUnproven(id, sourceNs)) {
-                unproven.set(id);
+            if (meetsTheJournal && price == latest.price(id) && price != table.journaledPrice(id)) {
+                boolean isUnseen = isFirstWord
+                        && sourceNs >= exTimesNs.getOrDefault(id, Long.MIN_VALUE)
+                        && !ownFeedOf(id).equals(Instrument.MANUAL_FEED);
+                // A higher price would win the tie with the journal's, and a lower one would be ignored.
+                boolean isDisputed = table.isJournaled(id, price, timesNs[row])
+                        ? mayCorrectTheJournal && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs))
+                        : isUnseen && ownFeedOf(id).equals(message.feed()) && !hasAFeedTheJournals(id);
+                if (isDisputed) {
+                    disputedRows.put(id, row);
+                    unseen.set(id, isUnseen);
+                    latest.unproven.set(id, isUnseen);
+                }
             }
-            if (meetsTheJournal
-                    && price == latest.price(id)
-                    && price != table.journaledPrice(id)
-                    && table.isJournaled(id, price, timesNs[row])
-                    && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs))) {
-                disputedRows.put(id, row);
-                unseen.set(id, isFirstWord && sourceNs >= exTimesNs.getOrDefault(id, Long.MIN_VALUE));
+            if (latest.unproven.get(id)) {
+                // Dated just before the journal's mark, the tick still names its instrument and replaces nothing.
+                timesNs[row] = Math.min(timesNs[row], table.journaledTimeNs(id) - 1);
             }
-        }
-        if (!unproven.isEmpty()) {
-            latest.unproven.or(unproven);
-            mentions.contest(message.feed(), unproven);
         }
         if (!disputedRows.isEmpty()) {
             Marks.Builder disputed = new Marks.Builder(disputedRows.size());
@@ -213,16 +208,13 @@ final class FeedIntake {
         return ticks.withTimes(timesNs);
     }
 
-    /** A doubt soon has its instrument dropped, and the journal keeps that. Until then only the narrow range tells of it. */
-    private boolean isUnproven(int id, long sourceNs) {
-        long journaledNs = table.journaledTimeNs(id);
-        return Corrections.mayDate(sourceNs + UNPROVEN_NS, journaledNs)
-                && (journaledNs <= sourceNs + LATEST_UNPROVEN_NS || mentions.isDropped(id));
+    private String ownFeedOf(int id) {
+        return catalogue.assignments.name(catalogue.assignments.feedOf(id));
     }
 
     /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */
     private boolean mayBeOfItsOwnFeed(int id, String sender, long sourceNs) {
-        String own = catalogue.assignments.name(catalogue.assignments.feedOf(id));
+        String own = ownFeedOf(id);
         LocalFeed copy = feeds.get(own);
         return !own.equals(sender)
                 && !own.equals(Instrument.MANUAL_FEED)
@@ -258,7 +250,8 @@ final class FeedIntake {
     /** Whether the journal has another price for the time of this copy's latest tick, and that price wins. */
     private boolean isOutranked(LocalFeed feed, int id) {
         return feed.latest.isCorrectedBy(id, table.journaledPrice(id), table.journaledTimeNs(id))
-                && table.isJournaled(id, feed.latest.price(id), feed.latest.timeNs(id));
+                && (feed.latest.unproven.get(id)
+                        || table.isJournaled(id, feed.latest.price(id), feed.latest.timeNs(id)));
     }
 
     private boolean hasAFeedTheJournals(int id) {
@@ -266,7 +259,7 @@ final class FeedIntake {
                 .anyMatch(feed -> feed.latest.has(id, table.journaledPrice(id), table.journaledTimeNs(id)));
     }
 
-    /** Passes on, as corrections, the disputed ticks that no site takes for old. */
+    /** Of the disputed ticks that no site takes for old, passes on those seen to be corrections, and doubts the others' marks. */
     void settleDisputes(long nowNs) {
         for (Disputes.Dispute dispute : disputes.takeSettled(nowNs)) {
             LocalFeed feed = feeds.get(dispute.question().feed());
@@ -277,28 +270,25 @@ final class FeedIntake {
                 long sourceNs = ticks.timeNs(row);
                 // The feed may have said more meanwhile.
                 long price = feed.latest.price(id);
-                if (Corrections.mayDate(sourceNs, feed.latest.timeNs(id))
-                        && Corrections.mayDate(sourceNs, table.journaledTimeNs(id))
-                        && table.isJournaled(id, price, feed.latest.timeNs(id))
-                        && !(dispute.outdated().get(id) && price == ticks.price(row))) {
+                if (!Corrections.mayDate(sourceNs, feed.latest.timeNs(id))
+                        || !Corrections.mayDate(sourceNs, table.journaledTimeNs(id))
+                        || !isOutranked(feed, id)
+                        || (dispute.outdated().get(id) && price == ticks.price(row))) {
+                    continue;
+                }
+                if (dispute.unseen().get(id) && price == ticks.price(row)) {
+                    unproven.set(id);
+                    doubts.add(id);
+                } else {
                     feed.latest.follow(id, sourceNs, table);
-                    long datedNs = feed.latest.date(id, price, sourceNs, true);
-                    if (dispute.unseen().get(id) && price == ticks.price(row)) {
-                        unproven.set(id);
-                        datedNs = feed.latest.redate(id, sourceNs, sourceNs + UNPROVEN_NS);
-                    }
-                    passOne(id, price, datedNs, List.of());
+                    passOne(id, price, feed.latest.date(id, price, sourceNs, true), List.of());
                 }
             }
-            if (feed != null) {
-                feed.latest.unproven.or(unproven);
-                mentions.contest(dispute.question().feed(), unproven);
-            }
+            mentions.contest(dispute.question().feed(), unproven);
         }
         mentions.endContests((name, id) -> {
             LocalFeed feed = feeds.get(name);
-            return feed == null
-                    || (!feed.latest.unproven.get(id) && (!isOutranked(feed, id) || hasAFeedTheJournals(id)));
+            return feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id);
         });
     }
 
@@ -501,7 +491,7 @@ final class FeedIntake {
 
     private void release(int id, Object key) {
         for (Held tick : held.take(key)) {
-            if (!tick.reach().includes(catalogue.assignments.name(catalogue.assignments.feedOf(id)))) {
+            if (!tick.reach().includes(ownFeedOf(id))) {
                 tick.feeds().forEach(feed -> passOver(feed, id));
             } else if (catalogue.admits(id, tick.price())) {
                 tick.feeds().stream()

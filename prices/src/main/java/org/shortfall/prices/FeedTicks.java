@@ -15,7 +15,7 @@ final class FeedTicks {
     /** The journal had these instruments' latest ticks before this copy knew of them, so it has not seen what led to them. */
     private final BitSet joinedLate = new BitSet();
 
-    /** These instruments' latest ticks were taken for corrections, and may be what the journal's had corrected. */
+    /** These instruments' latest ticks came in an image and contradict the journal's, so they are kept out of it. */
     final BitSet unproven = new BitSet();
 
     /** Each instrument's price, and then its time. */
@@ -56,13 +56,6 @@ final class FeedTicks {
             set(id, price, timeNs);
         }
         return timeNs;
-    }
-
-    /** Dates the latest tick, which is of this source time, no earlier than that. Returns its date. */
-    long redate(int id, long sourceNs, long earliestNs) {
-        set(id, price(id), Math.max(timeNs(id), earliestNs));
-        corrections.adopt(id, sourceNs, timeNs(id));
-        return timeNs(id);
     }
 
     /** Whether this is another price for the time of the latest tick. */

@@ -29,6 +29,10 @@ final class LocalFeed {
     final BitSet passedOver = new BitSet();
 
     final FeedTicks latest = new FeedTicks();
+    final FeedLosses losses = new FeedLosses();
+
+    /** This copy loses ticks that another site's has, so it vouches for nothing: see {@link CopyAudit}. */
+    boolean isDistrusted;
 
     private boolean inStep;
     private long sequence = -1;
@@ -106,7 +110,7 @@ final class LocalFeed {
 
     /** Whether the watermark has moved lately enough to keep an answer fresh. */
     boolean isLive(long nowNs) {
-        return watermarkNs != NEVER && nowNs - heardAtNs < Timing.FRESH_NS;
+        return watermarkNs != NEVER && !isDistrusted && nowNs - heardAtNs < Timing.FRESH_NS;
     }
 
     long watermarkNs() {
@@ -114,7 +118,7 @@ final class LocalFeed {
     }
 
     boolean isComplete() {
-        return inStep && !(inMessage && inImage);
+        return inStep && !(inMessage && inImage) && !isDistrusted;
     }
 
     long sequence() {
@@ -123,6 +127,8 @@ final class LocalFeed {
 
     @Nullable
     Watermark watermark(int feed, int instrumentsDigest) {
-        return watermarkNs == NEVER ? null : new Watermark(feed, watermarkNs, heardAtNs, instrumentsDigest);
+        return watermarkNs == NEVER || isDistrusted
+                ? null
+                : new Watermark(feed, watermarkNs, heardAtNs, instrumentsDigest);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Mentions;
@@ -35,7 +36,7 @@ final class MentionTracker {
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
     private BitSet awaited = new BitSet();
-    private BitSet dropped = new BitSet();
+    private BitSet doubted = new BitSet();
     private BitSet settled = new BitSet();
     private long mutedFeeds;
     private boolean changed;
@@ -46,9 +47,9 @@ final class MentionTracker {
     }
 
     /** Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that need no price. */
-    void await(BitSet unmentioned, BitSet nowDropped, BitSet nowSettled) {
+    void await(BitSet unmentioned, BitSet nowDoubted, BitSet nowSettled) {
         awaited = unmentioned;
-        dropped = nowDropped;
+        doubted = nowDoubted;
         settled = nowSettled;
         byPeers.values().forEach(named -> named.and(awaited));
         reported.and(awaited);
@@ -59,9 +60,16 @@ final class MentionTracker {
         return awaited.get(id);
     }
 
-    /** Whether the journal says that no copy of the instrument's feed vouches for it any more. */
-    boolean isDropped(int id) {
-        return dropped.get(id);
+    /** Whether a doubt on the instrument's mark would be new to the journal, and could make its holders stale. */
+    boolean mayBeDoubted(int id) {
+        return !doubted.get(id)
+                && !settled.get(id)
+                && catalogue.isDefined(id)
+                && !catalogue.assignments.name(catalogue.assignments.feedOf(id)).equals(Instrument.MANUAL_FEED);
+    }
+
+    boolean isNamedBy(String feed, int id) {
+        return namedBy(feed).get(id);
     }
 
     /** Whether the feed has named each of these before, and each is its own. That is nearly every message. */
@@ -241,6 +249,7 @@ final class MentionTracker {
                 }
             });
             unreported.and(awaited);
+            unreported.andNot(doubted);
             unreported.andNot(reported);
         }
     }

@@ -21,6 +21,8 @@ sealed interface PeerMessage {
     int OMITTED = 12;
     int DISPUTED = 13;
     int OUTDATED = 14;
+    int COPIES = 15;
+    int DOUBTED = 16;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
@@ -67,6 +69,12 @@ sealed interface PeerMessage {
     /** The reply to {@link Disputed}: the instruments whose ticks are older than the sender's own. */
     record Outdated(long number, BitSet instruments) implements PeerMessage {}
 
+    /** Masks of the feeds whose copies at the sender's site are live and whole, and of those that lose ticks. */
+    record Copies(long whole, long lossy) implements PeerMessage {}
+
+    /** Marks of the journal that an image at the sender's site contradicts, sent to the leader. */
+    record Doubted(Marks marks) implements PeerMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -93,6 +101,8 @@ sealed interface PeerMessage {
             case Disputed disputed ->
                 disputed.ticks.writeTo(out.u8(DISPUTED).i64(disputed.number).string(disputed.feed));
             case Outdated outdated -> out.u8(OUTDATED).i64(outdated.number).bytes(outdated.instruments.toByteArray());
+            case Copies copies -> out.u8(COPIES).i64(copies.whole).i64(copies.lossy);
+            case Doubted doubted -> doubted.marks.writeTo(out.u8(DOUBTED));
             case Resend resend -> out.u8(RESEND).varint(resend.number);
         }
         return out.toArray();
@@ -118,6 +128,8 @@ sealed interface PeerMessage {
             case OMITTED -> new Omitted(in.i64(), BitSet.valueOf(in.bytes()));
             case DISPUTED -> new Disputed(in.i64(), in.string(), Marks.read(in));
             case OUTDATED -> new Outdated(in.i64(), BitSet.valueOf(in.bytes()));
+            case COPIES -> new Copies(in.i64(), in.i64());
+            case DOUBTED -> new Doubted(Marks.read(in));
             case RESEND -> new Resend(in.varint());
             default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
         };

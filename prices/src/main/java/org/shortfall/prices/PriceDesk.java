@@ -65,6 +65,9 @@ public final class PriceDesk {
         /** The latest epoch lacks none of these instruments' late ticks. */
         default void lateTicksEnded(int[] instruments) {}
 
+        /** This site has ceased to vouch for its copy of the feed, because that loses ticks, or vouches for it again. */
+        default void trustChanged(String feed, boolean isTrusted) {}
+
         /** Whether this replica lacks much of the journal, and so can't tell which of its marks the leader has. */
         default boolean isOutOfTouch() {
             return false;
@@ -188,10 +191,10 @@ public final class PriceDesk {
      * Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that are settled. Call
      * this whenever either changes, in journal order, and before {@link #committed} for the epoch that changed it.
      *
-     * @param dropped those of the first that an epoch has dropped
+     * @param doubted those of the first whose marks an epoch has doubted, so that only a new tick can price them
      */
-    public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
-        executor.execute(() -> state.mentions.await(instruments, dropped, settled));
+    public void unmentioned(BitSet instruments, BitSet doubted, BitSet settled) {
+        executor.execute(() -> state.mentions.await(instruments, doubted, settled));
     }
 
     /** Calls back once the journal has the late ticks noticed by this monotonic time, or after a commit or so without. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -48,12 +47,12 @@ class CorrectionsTest {
     }
 
     @Test
-    void soDoesItIfItsNodeHasRestartedToo() {
+    void itIsInDoubtIfItsNodeHasRestartedToo() {
         publish(C, false, tick(100, 0));
         publish(C, false, tick(90, 1));
         restart(C, Ticks.NONE);
         publish(C, false, tick(80, 0));
-        assertThat(mark()).isEqualTo(80);
+        assertInDoubtUntilTheNextTick(90);
     }
 
     @ParameterizedTest
@@ -84,13 +83,53 @@ class CorrectionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCorrectionThatOnlyAnImageBringsStands(boolean isAPeerDark) {
+    @CsvSource({"80, false", "80, true", "95, false", "95, true"})
+    void aCorrectionThatOnlyAnImageBringsPutsTheMarkInDoubt(long price, boolean isAPeerDark) {
         tickAt(100, A, C);
         tickAt(90, A, C);
         shard.site(B).dark = isAPeerDark;
+        restart(C, tick(price, 0));
+        assertInDoubtUntilTheNextTick(90);
+    }
+
+    /** The site B has the only copy that saw the correction, and is gone before C's image comes. */
+    @ParameterizedTest
+    @ValueSource(longs = {90, 110})
+    void twoCopiesThatLostTheCorrectionDoNotUndoIt(long corrected) {
+        live.clear();
+        send(B, true, false, Ticks.NONE);
+        send(B, false, false, new Ticks(new int[] {0, 0}, List.of(), new long[] {100, corrected}, new long[] {
+            timeNs, timeNs
+        }));
+        shard.time.runMs(300);
+        send(A, false, false, tick(100, 0));
+        live.clear(B);
+        shard.restart(shard.site(B));
+        restart(C, tick(100, 0));
+        assertInDoubtUntilTheNextTick(corrected);
+    }
+
+    @Test
+    void anImageWithAHigherPriceDoesNotWinTheTie() {
+        live.clear();
+        send(A, true, false, tick(90, 0));
+        shard.time.runMs(300);
+        restart(C, tick(100, 0));
+        send(C, true, false, tick(100, 0));
+        shard.time.runMs(400);
+        assertInDoubtUntilTheNextTick(90);
+    }
+
+    @Test
+    void theDoubtOutlastsTheSiteThatRaisedItAndARestartOfTheOthers() {
+        tickAt(100, A, C);
         restart(C, tick(80, 0));
-        assertThat(mark()).isEqualTo(80);
+        live.clear(C);
+        shard.restart(shard.site(C));
+        shard.restart(shard.site(B));
+        restart(A, tick(100, 0));
+
+        assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
     }
 
     @ParameterizedTest
@@ -112,9 +151,9 @@ class CorrectionsTest {
         shard.time.runMs(1_000);
         send(C, true, false, tick(80, 0));
         for (int ms = 0; ms < 400; ms++, shard.time.runMs(1)) {
-            assertThat(mark() == 80 || shard.site(A).holdersAgeMs(0) > 250).isTrue();
+            assertThat(shard.site(A).holdersAgeMs(0)).isGreaterThan(250);
         }
-        assertThat(mark()).isEqualTo(80);
+        assertThat(mark()).isEqualTo(100);
         assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
 
         tickAt(79, C);
@@ -181,7 +220,7 @@ class CorrectionsTest {
         publish(C, false, tick(100, remainderNs));
         for (int restarts = 0; restarts < 3; restarts++) {
             restart(C, tick(corrected, 0));
-            assertThat(mark()).isEqualTo(corrected);
+            assertThat(mark()).isEqualTo(100);
             assertThat(shard.site(B).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
         }
 
@@ -215,21 +254,13 @@ class CorrectionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {200, 300, 600, 610, 620, 700, 999})
+    @ValueSource(longs = {200, 300, 600, 610, 611, 619, 620, 700, 999})
     void anImageInMicrosecondsOfATickInNanosecondsIsFresh(long remainderNs) {
         live.clear(A);
         publish(C, false, tick(100, remainderNs));
         restart(C, tick(100, 0));
 
         assertThat(shard.site(B).holdersAgeMs(0)).isLessThan(250);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a time in nanoseconds can be just that of a doubted correction",
-            withExceptions = AssertionError.class)
-    void soItIsWhateverTheNanoseconds() {
-        anImageInMicrosecondsOfATickInNanosecondsIsFresh(611);
     }
 
     @Test
@@ -348,6 +379,17 @@ class CorrectionsTest {
         restart(C, tick(100, 0));
         assertThat(shard.site(B).marks.get(0).price() == 90 || shard.site(B).holdersAgeMs(0) > 250)
                 .isTrue();
+    }
+
+    private void assertInDoubtUntilTheNextTick(long journaled) {
+        assertThat(mark()).isEqualTo(journaled);
+        assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+        assertThat(shard.site(C).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+
+        send(C, false, false, tick(77, MS));
+        shard.time.runMs(250);
+        assertThat(mark()).isEqualTo(77);
+        assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
     }
 
     private void backupImage(long price, int... sites) {

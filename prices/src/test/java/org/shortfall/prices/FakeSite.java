@@ -31,7 +31,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     final Map<Integer, Mark> marks = new HashMap<>();
     final Map<Integer, Integer> feedOf = new HashMap<>();
     final BitSet unmentioned = new BitSet();
-    private final BitSet dropped = new BitSet();
+    private final BitSet disputed = new BitSet();
     final Set<Integer> late = new HashSet<>();
     long flagsRaised;
     long clockReads;
@@ -59,7 +59,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
         marks.clear();
         feedOf.clear();
         unmentioned.clear();
-        dropped.clear();
+        disputed.clear();
         late.clear();
         applied = 0;
         epoch = 0;
@@ -145,7 +145,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
                     marks.put(id, mark);
                     if (!Objects.equals(feedOf.put(id, feed), feed)) {
                         unmentioned.set(id, !terms.feed().equals(Instrument.MANUAL_FEED));
-                        dropped.clear(id);
+                        disputed.clear(id);
                     }
                     desk.listed(id, terms, feed, mark.price, mark.timeNs);
                     tellUnmentioned();
@@ -157,8 +157,8 @@ final class FakeSite implements Clock, PriceDesk.Output {
     }
 
     private void tellUnmentioned() {
-        dropped.and(unmentioned);
-        desk.unmentioned((BitSet) unmentioned.clone(), (BitSet) dropped.clone(), new BitSet());
+        disputed.and(unmentioned);
+        desk.unmentioned((BitSet) unmentioned.clone(), (BitSet) disputed.clone(), new BitSet());
     }
 
     private void apply(Epoch next) {
@@ -166,19 +166,24 @@ final class FakeSite implements Clock, PriceDesk.Output {
             marks.replaceAll((id, mark) -> mark.timeNs > next.undateAfterNs() ? new Mark(mark.price, 0) : mark);
         }
         Marks changed = next.marks();
+        int disputedBefore = disputed.cardinality();
         for (int row = 0; row < changed.size(); row++) {
             Mark old = marks.get(changed.instrument(row));
             if (Tick.supersedes(changed.timeNs(row), changed.price(row), old.timeNs, old.price)) {
                 marks.put(changed.instrument(row), new Mark(changed.price(row), changed.timeNs(row)));
+                disputed.clear(changed.instrument(row));
             }
         }
-        if (!next.mentions().isEmpty() || !next.drops().isEmpty()) {
-            next.drops().stream()
-                    .flatMap(each -> each.instruments().stream())
-                    .filter(id -> !unmentioned.get(id))
-                    .forEach(dropped::set);
-            unmentioned.or(dropped);
+        Marks doubts = next.doubts();
+        for (int row = 0; row < doubts.size(); row++) {
+            if (marks.get(doubts.instrument(row)).equals(new Mark(doubts.price(row), doubts.timeNs(row)))) {
+                disputed.set(doubts.instrument(row));
+            }
+        }
+        if (!next.mentions().isEmpty() || !next.drops().isEmpty() || disputedBefore + disputed.cardinality() > 0) {
+            next.drops().forEach(each -> each.instruments().forEach(unmentioned::set));
             next.mentions().forEach(each -> each.instruments().forEach(unmentioned::clear));
+            unmentioned.or(disputed);
             tellUnmentioned();
         }
         desk.committed(++epoch, next);

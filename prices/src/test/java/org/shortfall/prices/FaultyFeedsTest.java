@@ -140,14 +140,25 @@ class FaultyFeedsTest {
             assertThat(feed.missingForNs(shard.site(B)))
                     .isLessThanOrEqualTo((shard.site(B).ageMs(0) + 5) * MS);
         });
-        assertWorstAges("partial", 2_000, 35, 80, 100);
+        // The leader's ages count from another site's watermark, so their limit is that of the true age.
+        assertWorstAges("partial", 2_000, 60, 80, 100);
+    }
+
+    @Test
+    void soDoesTheSiteThatLosesThemOnceItHasSeenItsLosses() {
+        feed.at(A).losesOddInstruments = true;
+        shard.time.runMs(500);
+        for (int ms = 0; ms < 2_000; ms++, shard.time.runMs(1)) {
+            assertThat(feed.missingForNs(shard.site(A)))
+                    .isLessThanOrEqualTo(shard.site(A).ageMs(0) * MS);
+        }
     }
 
     @Test
     @ExpectedToFail(
             value = "a site whose feed skips a tick with no gap understates ages until another site has relayed it",
             withExceptions = AssertionError.class)
-    void soDoesTheSiteThatLosesThem() {
+    void soDoesItFromItsFirstLoss() {
         feed.at(A).losesOddInstruments = true;
         for (int ms = 0; ms < 2_000; ms++, shard.time.runMs(1)) {
             assertThat(feed.missingForNs(shard.site(A)))

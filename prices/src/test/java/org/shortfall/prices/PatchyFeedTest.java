@@ -7,6 +7,7 @@ import static org.shortfall.prices.FakeShard.B;
 import static org.shortfall.prices.FakeShard.C;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,7 @@ class PatchyFeedTest {
     private final FakeSite far = shard.site(C);
     private long sequence;
     private boolean isPatchy;
+    private BiPredicate<Integer, Integer> isLost = (site, id) -> site != C && id % 4 == LOST;
 
     @BeforeEach
     void startTheFeed() {
@@ -72,6 +74,57 @@ class PatchyFeedTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {400, 800, 10_000})
+    void aSiteThatHasSeenItsCopyLoseTicksIsStaleWhileTheWholeCopyIsSilent(long silentMs) {
+        isPatchy = true;
+        shard.time.runMs(500);
+        far.dark = true;
+        for (int ms = 0; ms < silentMs; ms++, shard.time.runMs(1)) {
+            for (FakeSite site : List.of(shard.site(A), shard.site(B))) {
+                assertThat((long) site.holdersAgeMs(LOST)).isGreaterThanOrEqualTo(trueAgeMs(site));
+            }
+        }
+        assertThat(shard.site(A).status().feeds().getFirst().complete()).isFalse();
+
+        far.dark = false;
+        shard.time.runMs(2_000);
+        assertThat(shard.site(A).holdersAgeMs(LOST)).isLessThan(Limits.FRESH_MS);
+    }
+
+    @Test
+    void aCopyThatIsWholeAgainNeedsNoOtherSite() {
+        isPatchy = true;
+        shard.time.runMs(500);
+        far.dark = true;
+        shard.time.runMs(500);
+        isPatchy = false;
+        shard.time.runMs(3_000);
+
+        assertThat(shard.site(A).holdersAgeMs(LOST)).isLessThan(100);
+    }
+
+    @Test
+    void copiesThatEachLackTheOthersTicksStayFreshWithASiteDark() {
+        isLost = (site, id) -> id % 4 == site + 1;
+        isPatchy = true;
+        shard.time.runMs(500);
+        far.dark = true;
+        for (int ms = 0; ms < 1_000; ms++, shard.time.runMs(1)) {
+            assertThat(shard.site(A).ageMs(0)).isLessThan(Limits.FRESH_MS);
+        }
+    }
+
+    @Test
+    void copiesThatLoseOneTickInAHundredAreTrusted() {
+        isLost = (_, _) -> shard.random.nextInt(100) == 0;
+        isPatchy = true;
+        for (int ms = 0; ms < 3_000; ms += 10, shard.time.runMs(10)) {
+            assertThat(shard.sites)
+                    .allMatch(site -> site.status().feeds().getFirst().complete());
+        }
+    }
+
     /** How long the site's journal has lacked a tick of the lost instrument, to within a cycle. */
     private long trueAgeMs(FakeSite site) {
         return (shard.time.nowNs - site.marks.get(LOST).timeNs()) / MS - CYCLE_MS;
@@ -81,7 +134,7 @@ class PatchyFeedTest {
         int first = (int) (sequence++ * TICKS_IN_MESSAGE % INSTRUMENTS);
         for (FakeSite site : shard.sites) {
             int[] ids = IntStream.range(first, first + TICKS_IN_MESSAGE)
-                    .filter(id -> !isPatchy || site.number == C || id % 4 != LOST)
+                    .filter(id -> !isPatchy || !isLost.test(site.number, id))
                     .toArray();
             site.publish(FeedMessage.whole(
                     "main", sequence, sequence == 1, shard.time.nowNs, ticks(ids, shard.time.nowNs - MS / 10)));

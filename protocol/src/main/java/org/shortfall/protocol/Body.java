@@ -31,6 +31,8 @@ public sealed interface Body
     int DELTA_EPOCH = 21;
     int EPOCH_WITH_DROPS = 22;
     int DELTA_EPOCH_WITH_DROPS = 23;
+    int EPOCH_WITH_DOUBTS = 24;
+    int DELTA_EPOCH_WITH_DOUBTS = 25;
     int ACTIVATION = 5;
     int COMPARISONS = 40;
     int HELD_DELIVERIES = 45;
@@ -73,7 +75,9 @@ public sealed interface Body
                 || code == EPOCH_WITH_MENTIONS
                 || code == EPOCH_WITH_DROPS
                 || code == DELTA_EPOCH
-                || code == DELTA_EPOCH_WITH_DROPS;
+                || code == DELTA_EPOCH_WITH_DROPS
+                || code == EPOCH_WITH_DOUBTS
+                || code == DELTA_EPOCH_WITH_DOUBTS;
     }
 
     /** Whether they are fills or executions in columns, whose layout holds no format but their code. */
@@ -143,9 +147,13 @@ public sealed interface Body
                 PostingsCodec.read(
                         new Postings(Postings.Type.OPENING_POSITIONS, 0), Postings.Type.OPENING_POSITIONS, code, in);
             case RECORDS -> Records.read(in);
-            case EPOCH, EPOCH_WITH_MENTIONS, EPOCH_WITH_DROPS ->
-                Epoch.read(in, MarksCodec.Prices.WHOLE, code != EPOCH, code == EPOCH_WITH_DROPS);
-            case DELTA_EPOCH, DELTA_EPOCH_WITH_DROPS -> DeltaEpoch.read(in, code == DELTA_EPOCH_WITH_DROPS);
+            case EPOCH -> Epoch.read(in, MarksCodec.Prices.WHOLE, Epoch.Part.WATERMARKS);
+            case EPOCH_WITH_MENTIONS -> Epoch.read(in, MarksCodec.Prices.WHOLE, Epoch.Part.MENTIONS);
+            case EPOCH_WITH_DROPS -> Epoch.read(in, MarksCodec.Prices.WHOLE, Epoch.Part.DROPS);
+            case EPOCH_WITH_DOUBTS -> Epoch.read(in, MarksCodec.Prices.WHOLE, Epoch.Part.DOUBTS);
+            case DELTA_EPOCH -> DeltaEpoch.read(in, Epoch.Part.MENTIONS);
+            case DELTA_EPOCH_WITH_DROPS -> DeltaEpoch.read(in, Epoch.Part.DROPS);
+            case DELTA_EPOCH_WITH_DOUBTS -> DeltaEpoch.read(in, Epoch.Part.DOUBTS);
             case COMPARISONS -> Comparisons.read(in);
             case HELD_DELIVERIES -> HeldDeliveries.read(in);
             case ACTIVATION -> Activation.read(in);

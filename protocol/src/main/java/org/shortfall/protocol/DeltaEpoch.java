@@ -17,9 +17,14 @@ public record DeltaEpoch(boolean startsChain, int check, Epoch deltas) implement
 
     @Override
     public void writeTo(ByteWriter out) {
-        int code = deltas.drops().isEmpty() ? DELTA_EPOCH : DELTA_EPOCH_WITH_DROPS;
+        Epoch.Part last = deltas.lastPart().includes(Epoch.Part.DROPS) ? deltas.lastPart() : Epoch.Part.MENTIONS;
+        int code = switch (last) {
+            case WATERMARKS, MENTIONS -> DELTA_EPOCH;
+            case DROPS -> DELTA_EPOCH_WITH_DROPS;
+            case DOUBTS -> DELTA_EPOCH_WITH_DOUBTS;
+        };
         deltas.writeFields(out.u8(code).bool(startsChain).i32(check), MarksCodec.Prices.DELTAS);
-        deltas.writeMentionsAndDrops(out);
+        deltas.writeRareParts(last, out);
     }
 
     /** A mark takes about three bytes. */
@@ -30,7 +35,7 @@ public record DeltaEpoch(boolean startsChain, int check, Epoch deltas) implement
         return out.toArray();
     }
 
-    static DeltaEpoch read(ByteReader in, boolean withDrops) {
-        return new DeltaEpoch(in.bool(), in.i32(), Epoch.read(in, MarksCodec.Prices.DELTAS, true, withDrops));
+    static DeltaEpoch read(ByteReader in, Epoch.Part last) {
+        return new DeltaEpoch(in.bool(), in.i32(), Epoch.read(in, MarksCodec.Prices.DELTAS, last));
     }
 }

@@ -1,6 +1,8 @@
 package org.shortfall.protocol;
 
 import java.util.List;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 
 /**
  * The marks that changed, and the feeds that advanced. Each mark applies only if it supersedes the one in force, by
@@ -13,6 +15,7 @@ import java.util.List;
  *     stops blocking its successors
  * @param mentions instruments that their own feeds have now begun to name, in ticks that are journaled
  * @param drops instruments that no site's latest image of their feed names
+ * @param doubts marks in force that a site's image contradicts, where no site can tell which price is the correction
  */
 public record Epoch(
         long timeNs,
@@ -22,14 +25,39 @@ public record Epoch(
         Marks marks,
         List<Watermark> watermarks,
         List<Mentions> mentions,
-        List<Mentions> drops)
+        List<Mentions> drops,
+        Marks doubts)
         implements Body {
     public static final long KEEP_DATES = Long.MAX_VALUE;
+
+    /** The parts that can end an encoded epoch, in their order. The body's code says which one does. */
+    enum Part {
+        WATERMARKS,
+        MENTIONS,
+        DROPS,
+        DOUBTS;
+
+        boolean includes(Part other) {
+            return compareTo(other) >= 0;
+        }
+    }
 
     public Epoch {
         watermarks = List.copyOf(watermarks);
         mentions = List.copyOf(mentions);
         drops = List.copyOf(drops);
+    }
+
+    public Epoch(
+            long timeNs,
+            long leaderBoot,
+            long cutAtNs,
+            long undateAfterNs,
+            Marks marks,
+            List<Watermark> watermarks,
+            List<Mentions> mentions,
+            List<Mentions> drops) {
+        this(timeNs, leaderBoot, cutAtNs, undateAfterNs, marks, watermarks, mentions, drops, Marks.NONE);
     }
 
     public Epoch(
@@ -54,11 +82,21 @@ public record Epoch(
     }
 
     public Epoch withMarks(Marks others) {
-        return new Epoch(timeNs, leaderBoot, cutAtNs, undateAfterNs, others, watermarks, mentions, drops);
+        return new Epoch(timeNs, leaderBoot, cutAtNs, undateAfterNs, others, watermarks, mentions, drops, doubts);
     }
 
-    public Epoch withoutDrops() {
-        return new Epoch(timeNs, leaderBoot, cutAtNs, undateAfterNs, marks, watermarks, mentions);
+    /** The same without what this version's journals can't hold. */
+    public Epoch asIn(Version version) {
+        return new Epoch(
+                timeNs,
+                leaderBoot,
+                cutAtNs,
+                undateAfterNs,
+                marks,
+                watermarks,
+                mentions,
+                version.has(RuleChange.WHOLE_IMAGES) ? drops : List.of(),
+                version.has(RuleChange.DISPUTED_MARKS) ? doubts : Marks.NONE);
     }
 
     @Override
@@ -68,28 +106,42 @@ public record Epoch(
 
     @Override
     public void writeTo(ByteWriter out) {
-        int code = !drops.isEmpty() ? EPOCH_WITH_DROPS : mentions.isEmpty() ? EPOCH : EPOCH_WITH_MENTIONS;
+        int code = switch (lastPart()) {
+            case WATERMARKS -> EPOCH;
+            case MENTIONS -> EPOCH_WITH_MENTIONS;
+            case DROPS -> EPOCH_WITH_DROPS;
+            case DOUBTS -> EPOCH_WITH_DOUBTS;
+        };
         writeFields(out.u8(code), MarksCodec.Prices.WHOLE);
-        if (code != EPOCH) {
-            writeMentionsAndDrops(out);
-        }
+        writeRareParts(lastPart(), out);
     }
 
-    void writeMentionsAndDrops(ByteWriter out) {
-        Mentions.writeAll(mentions, out);
-        if (!drops.isEmpty()) {
+    Part lastPart() {
+        return doubts.size() > 0
+                ? Part.DOUBTS
+                : !drops.isEmpty() ? Part.DROPS : !mentions.isEmpty() ? Part.MENTIONS : Part.WATERMARKS;
+    }
+
+    void writeRareParts(Part last, ByteWriter out) {
+        if (last.includes(Part.MENTIONS)) {
+            Mentions.writeAll(mentions, out);
+        }
+        if (last.includes(Part.DROPS)) {
             Mentions.writeAll(drops, out);
         }
+        if (last.includes(Part.DOUBTS)) {
+            doubts.writeTo(out);
+        }
     }
 
-    /** Writes all but the code, the mentions and the drops. */
+    /** Writes all after the code, up to the watermarks. */
     void writeFields(ByteWriter out, MarksCodec.Prices prices) {
         out.i64(timeNs).i64(leaderBoot).i64(cutAtNs).varint(KEEP_DATES - undateAfterNs);
         MarksCodec.write(marks, prices, out);
         Watermark.writeAll(watermarks, timeNs, cutAtNs, out);
     }
 
-    static Epoch read(ByteReader in, MarksCodec.Prices prices, boolean withMentions, boolean withDrops) {
+    static Epoch read(ByteReader in, MarksCodec.Prices prices, Part last) {
         long timeNs = in.i64();
         long leaderBoot = in.i64();
         long cutAtNs = in.i64();
@@ -100,7 +152,8 @@ public record Epoch(
                 KEEP_DATES - in.varint(),
                 MarksCodec.read(in, prices),
                 Watermark.readAll(timeNs, cutAtNs, in),
-                withMentions ? Mentions.readAll(in) : List.of(),
-                withDrops ? Mentions.readAll(in) : List.of());
+                last.includes(Part.MENTIONS) ? Mentions.readAll(in) : List.of(),
+                last.includes(Part.DROPS) ? Mentions.readAll(in) : List.of(),
+                last.includes(Part.DOUBTS) ? Marks.read(in) : Marks.NONE);
     }
 }

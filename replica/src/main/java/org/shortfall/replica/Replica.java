@@ -718,6 +718,14 @@ public final class Replica {
         }
 
         @Override
+        public void trustChanged(String feed, boolean isTrusted) {
+            String event = isTrusted
+                    ? "vouches for its copy of feed %s again"
+                    : "no longer vouches for its copy of feed %s, which lacks ticks that another site has";
+            stages.sequencer().execute(() -> environment.log(event.formatted(feed)));
+        }
+
+        @Override
         public boolean isOutOfTouch() {
             return !progress.isCurrent(clock.monotonicNs());
         }

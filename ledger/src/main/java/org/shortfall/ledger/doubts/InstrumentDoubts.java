@@ -112,6 +112,12 @@ public final class InstrumentDoubts implements Section {
         return new BookEffect.DoubtedMarks(toRaise, toEnd);
     }
 
+    /** The detail of the instrument's doubt of this cause, or {@link Phrase#NONE} if it has no such doubt. */
+    public Phrase detail(int instrument, Reason.Cause cause) {
+        Entry doubt = find(instrument, cause);
+        return doubt == null ? Phrase.NONE : doubt.stored.detail();
+    }
+
     public boolean has(int instrument, Reason.Cause cause, Wording detail) {
         Entry doubt = find(instrument, cause);
         return doubt != null && doubt.stored.detail().wording() == detail;

@@ -71,6 +71,7 @@ public enum Wording {
     MOVE("from %s to %s"),
     ABOVE_CEILING("%s is more than the option could ever pay"),
     CARRIED_PRICE("the position in %s that is stated at %s"),
+    DISPUTED_MARK("a copy of the feed has another price than %s for %s, and the next tick will tell which is right"),
     NOT_IN_IMAGE("it did until its latest image, unless its latest tick was refused or only a late copy has it"),
     PRICED_AT("it is from %s"),
     QUOTED_AT("its mark goes with the underlying at %s: price it, give it a volatility, or confirm it"),

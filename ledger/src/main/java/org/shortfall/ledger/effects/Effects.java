@@ -102,8 +102,8 @@ public interface Effects {
     /** The next split takes effect, or the next day begins, with the first epoch of this time or later. */
     default void epochNeededAt(long timeNs) {}
 
-    /** Hands over the sets of instruments that their own feeds do not name, that they have ceased to, and that are settled. */
-    default void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {}
+    /** Hands over the sets of instruments that their own feeds do not name, whose marks are disputed, and that are settled. */
+    default void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {}
 
     /** The instrument's prices from before this time are lowered by a dividend. */
     default void wentEx(int instrument, long exTimeNs) {}

@@ -3,6 +3,7 @@ package org.shortfall.replica.applying;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.marks.PriceChain;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.replica.ReplicaState;
 
@@ -18,8 +19,8 @@ public final class EpochEncoder {
 
     public byte[] encode(long term, Epoch cut) {
         Ledger ledger = progress.latest();
-        // The desk repeats a drop until it takes effect.
-        Epoch epoch = ledger != null && ledger.version().has(RuleChange.WHOLE_IMAGES) ? cut : cut.withoutDrops();
+        // The desk repeats a drop or a doubt until it takes effect.
+        Epoch epoch = cut.asIn(ledger == null ? Version.V1 : ledger.version());
         if (ledger == null || !ledger.version().has(RuleChange.PRICES_AS_DELTAS)) {
             return epoch.encode();
         }

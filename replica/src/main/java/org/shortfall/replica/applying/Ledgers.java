@@ -128,9 +128,9 @@ public final class Ledgers {
         }
 
         @Override
-        public void unmentioned(BitSet instruments, BitSet dropped, BitSet settled) {
+        public void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {
             if (equals(newest)) {
-                desk.unmentioned(instruments, dropped, settled);
+                desk.unmentioned(instruments, disputed, settled);
             }
         }
 

@@ -97,7 +97,7 @@ public final class PriceDoubts {
     /** A tick that came as a record is now the instrument's latest. */
     void ticked(int id) {
         manual.ticked(id);
-        unmentioned.tellOfDividends(id);
+        unmentioned.ticked(id);
         quiet.review(id);
         lagging.review(id);
         if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
@@ -159,6 +159,7 @@ public final class PriceDoubts {
             earlyFills.afterEpoch();
             state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
             unmentioned.drop(epoch.drops());
+            unmentioned.dispute(epoch);
             unmentioned.take(epoch.mentions());
             unmentioned.tellDesk();
         }

@@ -10,11 +10,14 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 
 /**
  * Doubts the age of each instrument that its own feed has never named, or has left out of its latest image. A live feed's
- * silence about such a one proves nothing: it may know it by another symbol, or not at all.
+ * silence about such a one proves nothing: it may know it by another symbol, or not at all. The same goes for an
+ * instrument whose mark a copy of the feed contradicts, until its next tick.
  */
 public final class Unmentioned {
     private final Sections state;
@@ -23,8 +26,8 @@ public final class Unmentioned {
     /** The same as the doubts, in the form that the price desk needs. */
     private final BitSet ids = new BitSet();
 
-    /** Those of them that an epoch has dropped. The desk may have done that for a price that it doubts. */
-    private final BitSet dropped = new BitSet();
+    /** Those of them whose marks are disputed. A mention ends nothing for these, since it may be of either price. */
+    private final BitSet disputed = new BitSet();
 
     /** The desk does not miss these in an image. */
     private final BitSet settled = new BitSet();
@@ -76,11 +79,48 @@ public final class Unmentioned {
                         .withInstrument(state.names.instruments().name(id))
                         .withFeed(state.feeds.name(feedOf(id)))
                         .withDetail(detail));
-        noteIfDropped(id);
+        disputed.set(id, detail.wording() == Wording.DISPUTED_MARK);
     }
 
-    private void noteIfDropped(int id) {
-        dropped.set(id, state.doubts.onInstruments.has(id, Reason.Cause.NEVER_PRICED, Wording.NOT_IN_IMAGE));
+    /** Ends the disputes that the epoch's marks have overtaken, and raises its new ones. */
+    void dispute(Epoch epoch) {
+        Marks marks = epoch.marks();
+        for (int row = 0; !disputed.isEmpty() && row < marks.size(); row++) {
+            endDispute(marks.instrument(row), marks.price(row), marks.timeNs(row));
+        }
+        Marks doubts = state.versions.has(RuleChange.DISPUTED_MARKS) ? epoch.doubts() : Marks.NONE;
+        for (int row = 0; row < doubts.size(); row++) {
+            int id = doubts.instrument(row);
+            DisputedMark mark = new DisputedMark(doubts.price(row), doubts.timeNs(row));
+            if (state.instruments.isListed(id)
+                    && feedOf(id) != state.feeds.id(Instrument.MANUAL_FEED)
+                    && !state.adjustments.isSettled(id)
+                    && !mark.isSupersededBy(
+                            state.instruments.latestTick(id).price(),
+                            state.instruments.latestTick(id).timeNs())) {
+                raise(id, mark.detail());
+            }
+        }
+    }
+
+    /** The instrument stays unmentioned until a copy that has the new price names it. */
+    private void endDispute(int id, long price, long timeNs) {
+        if (disputed.get(id) && DisputedMark.of(detailOf(id)).isSupersededBy(price, timeNs)) {
+            raise(id, Phrase.NONE);
+        }
+    }
+
+    /** A tick that came as a record is now the instrument's latest. */
+    void ticked(int id) {
+        endDispute(
+                id,
+                state.instruments.latestTick(id).price(),
+                state.instruments.latestTick(id).timeNs());
+        tellOfDividends(id);
+    }
+
+    private Phrase detailOf(int id) {
+        return state.doubts.onInstruments.detail(id, Reason.Cause.NEVER_PRICED);
     }
 
     /** An instrument may have changed its feed while the epoch was on its way. */
@@ -88,7 +128,7 @@ public final class Unmentioned {
         for (Mentions each : mentions) {
             int feed = state.feeds.id(each.feed());
             for (int id : each.instruments()) {
-                if (ids.get(id) && feedOf(id) == feed && hasItsFeedsPrice(id)) {
+                if (ids.get(id) && !disputed.get(id) && feedOf(id) == feed && hasItsFeedsPrice(id)) {
                     end(id);
                     state.prices.fed(id);
                 }
@@ -117,7 +157,7 @@ public final class Unmentioned {
     public void end(int id) {
         if (ids.get(id)) {
             ids.clear(id);
-            dropped.clear(id);
+            disputed.clear(id);
             untold = true;
             state.doubts.endOnInstrument(id, Reason.Cause.NEVER_PRICED);
         }
@@ -127,7 +167,9 @@ public final class Unmentioned {
         state.doubts.onInstruments.all().stream()
                 .filter(doubt -> doubt.reason().cause() == Reason.Cause.NEVER_PRICED)
                 .forEach(doubt -> ids.set(doubt.instrument()));
-        ids.stream().forEach(this::noteIfDropped);
+        ids.stream()
+                .filter(id -> detailOf(id).wording() == Wording.DISPUTED_MARK)
+                .forEach(disputed::set);
         state.adjustments.all().keySet().forEach(id -> settled.set(id, state.adjustments.isSettled(id)));
         untold = true;
         tellDesk();
@@ -144,7 +186,7 @@ public final class Unmentioned {
     public void tellDesk() {
         if (untold) {
             untold = false;
-            effects.unmentioned((BitSet) ids.clone(), (BitSet) dropped.clone(), (BitSet) settled.clone());
+            effects.unmentioned((BitSet) ids.clone(), (BitSet) disputed.clone(), (BitSet) settled.clone());
         }
     }
 
