@@ -17,13 +17,13 @@ others have published. The rule texts themselves have not been checked.
 
 ## Portfolio margin and futures
 
-`PortfolioCasesTest`, `FuturesScanTest` and `OptionCurveTest` hold these figures.
+`PortfolioCasesTest`, `FuturesScanTest` and `Version5CurveTest` hold these figures.
 
 | Rule | Source | Agreement |
 |---|---|---|
 | Ten points, the moves and the minimum | [The Option Strategist](https://optionstrategist.com/blog/2021/02/portfolio-margin-1610) | Followed. A long option's minimum stops at its value |
 | Classes, groups and offsets | [The Margin Investor](http://www.themargininvestor.com/pl-offsets.html) | Followed for one level of groups. OCC has a second above it |
-| Portfolio requirements | [Examples for 23 February 2007](https://studylib.net/doc/11615061) | Of 18 positions, 14 within 1% from the marks and estimated rates. The other four hold [a European index put](../docs/portfolio-margin.md#sources) |
+| Portfolio requirements | [Examples for 23 February 2007](https://studylib.net/doc/11615061) | Of 18 positions, 16 within 1% from the marks and estimated rates. The other two hold a European index put and a fund, and are within 2.2% |
 | Option values | Haug's *Option Pricing Formulas*, as [QuantLib's tests](https://github.com/lballabio/QuantLib/blob/master/test-suite/europeanoption.cpp) quote it | 11 values to 0.0001, before the floor at intrinsic value |
 | The 16 scenarios | [CME](https://www.cmegroup.com/confluence/display/pubspan/Risk+Arrays) | Followed. The volatility range and the short option minimum are Shortfall's own defaults |
 | Calendar spreads | [CME](https://cmegroup.com/clearing/margins/spread-calc.html) | All three examples, given each pair's `spread_margin` |

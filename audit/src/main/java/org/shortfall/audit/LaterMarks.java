@@ -46,12 +46,8 @@ record LaterMarks(FrozenMarket earlier, Market later, IntPredicate hasSplit) imp
             case RiskVector.Supplied supplied ->
                 supplied.gains().equals(listing(option).scenarios()) ? supplied : new RiskVector.Modelled(present);
             case RiskVector.Modelled modelled ->
-                new RiskVector.Modelled(new Anchor(
-                        present.option(),
-                        present.underlying(),
-                        modelled.underlyingMark(),
-                        modelled.anchor().mark(),
-                        today()));
+                new RiskVector.Modelled(
+                        present.at(modelled.underlyingMark(), modelled.anchor().mark()));
         };
     }
 

@@ -167,7 +167,7 @@ class MarginTermsTest {
 
         assertThat(desk.listing("FUND").terms().risk())
                 .isEqualTo(new RiskProfile(
-                        id("SPX"), "BROAD", 90_000_000, 0, 20_000_000, -500_000, 1_300_000, 0, 0, false));
+                        id("SPX"), "BROAD", 90_000_000, 0, 20_000_000, -500_000, 1_300_000, 0, 0, false, null));
         assertThat(desk.send(terms("FUND class=SPX spread_margin=0"))).isEqualTo(Outcome.DUPLICATE);
     }
 

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.shortfall.margin.pricing.OptionCurve;
+import org.shortfall.margin.legacy.Version5Curve;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.Reference;
@@ -176,9 +176,9 @@ class MovingMarketTest {
     private long quote(int option) {
         double years = (START.toEpochDay() + DAYS_TO_RUN - nowNs / (86_400.0 * SECOND)) / 365;
         double price = prices[option % 3];
-        OptionCurve.Payoff payoff = OptionCurve.Payoff.of(option % 2 == 0, strikes[option], 0, 0, years);
+        Version5Curve.Payoff payoff = Version5Curve.Payoff.of(option % 2 == 0, strikes[option], 0, 0, years);
         return Math.round(ONE
-                * OptionCurve.stated(payoff, price, volatility * Math.sqrt(years), false)
+                * Version5Curve.stated(payoff, price, volatility * Math.sqrt(years), false)
                         .valueAt(price, 1));
     }
 }

@@ -74,7 +74,7 @@ class OptionsAtTheMarksTest {
     }
 
     @Test
-    void aSplitKeepsTheDoubtAndAConfirmationOrAVolatilityEndsIt() {
+    void aSplitKeepsTheDoubtAndAConfirmationEndsIt() {
         feed.play("X=100 P=0.00092284; X=90; 1");
         market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
         feed.play("1");
@@ -89,7 +89,9 @@ class OptionsAtTheMarksTest {
         feed.play("X=41; 1");
         assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
         market.define("P volatility=0.2");
-        assertThat(feed.doubts(seller)).isEmpty();
+        assertThat(feed.doubts(seller))
+                .as("a volatility that does not give the mark")
+                .containsExactly(UNQUOTED_OPTION);
     }
 
     @Test

@@ -63,7 +63,7 @@ final class PlainUnquoted {
                         "",
                         "",
                         "its mark goes with the underlying at " + Decimals.format(seen.get(option).quotedAt)
-                                + ": price it, give it a volatility, or confirm it"))
+                                + ": price it, supply its vector, or confirm it"))
                 : Stream.empty();
     }
 }

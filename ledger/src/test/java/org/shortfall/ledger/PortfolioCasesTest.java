@@ -20,8 +20,12 @@ class PortfolioCasesTest {
      * rates, which are our estimates for that day.
      */
     private static PortfolioDesk publishedMarket() {
+        return publishedMarket(Version.CURRENT);
+    }
+
+    private static PortfolioDesk publishedMarket(Version version) {
         PortfolioDesk market = new PortfolioDesk(
-                Version.CURRENT,
+                version,
                 "2007-02-23",
                 "IBM kind=stock price=97.73 interest_rate=0.053",
                 "SPX kind=index price=1451.19 interest_rate=0.053 yield=0.018" + BROAD,
@@ -60,19 +64,18 @@ class PortfolioCasesTest {
         assertThat(publishedMarket().requirement("portfolio", positions)).isCloseTo(published, withinPercentage(1));
     }
 
-    /**
-     * An index put is European, so OCC values it under its intrinsic value at the lowest point, where we stop at that. The
-     * published figures are 948,203, 1,162,261, 272,402 and 212,909. Ours are worked out with SciPy.
-     */
+    /** OCC values a European put under its intrinsic value at the lowest point. Version 5 stopped there: its figures are from SciPy. */
     @ParameterizedTest
     @CsvSource({
-        "SPX-put1460=-100, 1023552.00",
-        "SPX-call1460=100 SPX-put1460=-100, 1237526.38",
-        "SPY=100000 SPX-put1450=100, 200548.00",
-        "SPY=100000 SPX-put1450=100 SPX-call1500=-100, 142475.45"
+        "SPX-put1460=-100, 948203, 1023552.00",
+        "SPX-call1460=100 SPX-put1460=-100, 1162261, 1237526.38",
+        "SPY=100000 SPX-put1450=100, 272402, 200548.00",
+        "SPY=100000 SPX-put1450=100 SPX-call1500=-100, 212909, 142475.45"
     })
-    void anIndexPutDeepInTheMoneyIsValuedAtItsIntrinsicValue(String positions, double ours) {
-        assertThat(publishedMarket().requirement("portfolio", positions)).isCloseTo(ours, within(0.02));
+    void anIndexPutDeepInTheMoneyComesNearItsPublishedRequirement(String positions, double published, double before) {
+        assertThat(publishedMarket().requirement("portfolio", positions)).isCloseTo(published, withinPercentage(2.2));
+        assertThat(publishedMarket(Version.V5).requirement("portfolio", positions))
+                .isCloseTo(before, within(0.02));
     }
 
     /** The call's gains at the two ends are worked back from the sheet's figures for it, covered and alone. */

@@ -215,7 +215,9 @@ class RepricingTest {
 
     /** There are 28 days to run at first. */
     @Test
-    void aStatedVolatilityAndRatesFollowTheDateAndNotTheMark() {
+    void underVersionFiveAStatedVolatilityAndRatesFollowTheDateAndNotTheMark() {
+        market = market(Version.V5);
+        seller = market.open("portfolio", "PUT=-1");
         market.define("PUT volatility=0.6", "ACME interest_rate=0.05 yield=0.02");
         assertCharged(961.69);
         market.tick("PUT=1");
@@ -224,6 +226,20 @@ class RepricingTest {
         assertCharged(1172.82);
         market.waitHours(24 * 7);
         assertCharged(1411.62);
+    }
+
+    /** With 28 days to run the put is worth 6.49 at that volatility, and with 7 days 3.28. */
+    @Test
+    void aStatedVolatilityStandsWhileItGivesTheMark() {
+        market.define("PUT volatility=0.6", "ACME interest_rate=0.05 yield=0.02");
+        market.tick("PUT=6.2");
+        assertCharged(961.69);
+        market.tick("PUT=7");
+        assertCharged(961.69);
+        market.waitHours(24 * 21);
+        assertThat(market.requirement(seller)).isLessThan(961.69);
+        market.tick("PUT=3.3");
+        assertCharged(1172.82);
     }
 
     @Test
@@ -250,6 +266,8 @@ class RepricingTest {
         market.tick("ACME=102");
         assertThat(market.margin(seller).incomplete()).isTrue();
         market.define("PUT volatility=0.3");
+        assertThat(market.margin(seller).incomplete()).isTrue();
+        market.define("PUT volatility=0.03");
         assertThat(market.margin(seller).incomplete()).isFalse();
     }
 

@@ -157,7 +157,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 true,
                 "a row that may be an old file's, or a merger, may have left an outdated term: send the right one, or confirm the instrument or dismiss the account's doubt"),
         TWO_GROUPS(Flag.INCOMPLETE, false, "the members of its class name two groups: make them agree"),
-        HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it");
+        HAND_PRICE(Flag.NOTE, false, "the price was set by hand, and no feed vouches for it"),
+        CONTRADICTED_RATES(
+                Flag.INCOMPLETE,
+                false,
+                "the European option is marked lower than the model allows: state its underlying's interest_rate and yield, correct its mark or volatility, or supply its vector");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -187,6 +191,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         /** Whether it is about the model, and so flags only those who are short of the option and charged by its vector. */
         public boolean isOfShorts() {
             return this == NO_MODEL_PRICE || this == UNQUOTED_OPTION;
+        }
+
+        /** Whether it is about the model, and flags both those who are long and short of the option, if they are charged by its vector. */
+        public boolean isOfStressedHolders() {
+            return this == CONTRADICTED_RATES;
         }
 
         /** Whether an instrument's doubt of this cause flags only the accounts that are tied to it, and not its holders. */

@@ -28,6 +28,10 @@ public enum RuleChange {
     UPGRADES_ARE_RECORDED(V6, "A shard records when it took version 6, and which version it had until then."),
 
     // The option model.
+    MODEL_FITS_THE_MARK(
+            V6,
+            "The option model has exercise styles, and a volatility or rates that can't give the mark give way to it or flag the holders."),
+    FLOORS_IN_DOLLARS(V6, "A least charge for each share is in dollars, whatever the currency and unit of the quote."),
 
     // Price feeds.
     DISPUTED_MARKS(V6, "A mark that an image of its feed contradicts is stale until the next tick."),

@@ -19,8 +19,10 @@ const ENDINGS = {
   awaited_delivery:
     "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
   lagging_option: "It ends with the option's next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
-  no_model_price: "Give the option a price above zero, a volatility or a vector.",
-  unquoted_option: "Give the option a new price or a volatility, or confirm its mark.",
+  no_model_price: "Give the option a price above zero, a volatility that gives its price, or a vector.",
+  unquoted_option: "Give the option a new price or a vector, or confirm its mark.",
+  contradicted_rates:
+    "State the underlying's interest_rate and yield, correct the option's price or volatility, or supply its vector.",
   unadjusted_option:
     "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",
   undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",

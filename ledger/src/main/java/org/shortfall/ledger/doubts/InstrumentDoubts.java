@@ -38,6 +38,7 @@ public final class InstrumentDoubts implements Section {
      */
     public static boolean isRoutine(Reason.Cause cause) {
         return cause.isOfShorts()
+                || cause.isOfStressedHolders()
                 || cause.isOfTiedOnly()
                 || cause == Reason.Cause.QUIET_PRICE
                 || cause == Reason.Cause.NO_EXPIRY

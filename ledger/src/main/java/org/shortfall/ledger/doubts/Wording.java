@@ -74,8 +74,8 @@ public enum Wording {
     DISPUTED_MARK("a copy of the feed has another price than %s for %s, and the next tick will tell which is right"),
     NOT_IN_IMAGE("it did until its latest image, unless its latest tick was refused or only a late copy has it"),
     PRICED_AT("it is from %s"),
-    QUOTED_AT("its mark goes with the underlying at %s: price it, give it a volatility, or confirm it"),
-    NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
+    QUOTED_AT("its mark goes with the underlying at %s: price it, supply its vector, or confirm it"),
+    NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility that gives its mark, or a vector"),
 
     // Expiry.
     EXPIRED_ON("it expired on %s"),

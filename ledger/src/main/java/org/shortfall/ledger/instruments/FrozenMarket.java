@@ -143,18 +143,29 @@ public final class FrozenMarket implements Market {
         if (anchors.usesSupplied(option)) {
             return new RiskVector.Supplied(definition.scenarios(), underlyingMark);
         }
-        if (version.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
-            Definition underlying = definition(definition.terms().underlying());
-            return new RiskVector.Modelled(new Anchor(
-                    definition.terms(),
-                    underlying.terms(),
-                    mark(definition.terms().underlying(), underlying),
-                    mark(option, definition),
-                    today));
-        }
-        Terms underlying = definition(definition.terms().underlying()).terms();
+        Anchor anchor = anchor(option, definition);
         return new RiskVector.Modelled(
-                new Anchor(definition.terms(), underlying, underlyingMark, anchors.mark(option), today));
+                version.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)
+                        ? anchor
+                        : anchor.at(underlyingMark, anchors.mark(option)));
+    }
+
+    /** The same as {@link Anchor#of}, with no objects made on the way. */
+    public Anchor anchor(int option) {
+        return anchor(option, definition(option));
+    }
+
+    private Anchor anchor(int option, Definition definition) {
+        Definition underlying = definition(definition.terms().underlying());
+        StandIn standIn = definition.standIn();
+        return new Anchor(
+                definition.terms(),
+                underlying.terms(),
+                mark(definition.terms().underlying(), underlying),
+                mark(option, definition),
+                today,
+                version,
+                standIn != null && standIn.overridden());
     }
 
     public boolean isListed(int instrument) {

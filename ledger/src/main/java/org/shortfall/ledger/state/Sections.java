@@ -255,6 +255,7 @@ public final class Sections {
         sections.put(Part.TRUSTED_QUOTES, prices.jumps.table);
         sections.put(Part.LAGGING_OPTIONS, prices.lagging);
         sections.put(Part.UNQUOTED_OPTIONS, prices.unquoted);
+        sections.put(Part.CONTRADICTED_RATES, prices.contradictedRates);
         sections.put(Part.MARK_HISTORY, prices.history);
         sections.put(Part.CONFIRMATIONS, prices.confirmations.given);
         sections.put(Part.PAST_NAMES, expired.pastNames.keys);

@@ -148,6 +148,7 @@ final class NettedLegs {
                         combination.shape(),
                         legs[0].headTerms,
                         legs[0].headMark,
+                        legs[Math.max(0, stock)].floors,
                         call == null ? null : call.terms,
                         call == null ? 0 : Rules.longOptionCharge(call.value),
                         put == null ? null : put.terms,
@@ -189,7 +190,8 @@ final class NettedLegs {
             for (; leg < count && legs[leg].riskClass == first.riskClass; leg++) {
                 Terms terms = legs[leg].terms;
                 if (terms.kind().isOption()) {
-                    minimum = plus(minimum, Math.abs(units[leg]), Rules.classMinimum(units[leg] < 0, legs[leg].value));
+                    minimum = plus(
+                            minimum, Math.abs(units[leg]), legs[leg].floors.onOption(units[leg] < 0, legs[leg].value));
                 } else if (Stresses.hasNoLoanValue(terms, units[leg] > 0)) {
                     alone = plusAlone(alone, leg);
                     continue;

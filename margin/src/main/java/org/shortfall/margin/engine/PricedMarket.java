@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.ClassCharge;
+import org.shortfall.margin.rules.DollarFloors;
 import org.shortfall.margin.rules.FuturesScan;
 import org.shortfall.margin.rules.Maintenance;
 import org.shortfall.margin.rules.MarkedTerms;
@@ -47,6 +48,7 @@ final class PricedMarket implements Market {
         final Terms headTerms;
         final long headMark;
         final long value;
+        final DollarFloors floors;
         final long ofLong;
         final long ofShort;
         final long ofConcentration;
@@ -61,12 +63,13 @@ final class PricedMarket implements Market {
             headTerms = head.terms();
             headMark = head.mark();
             value = market.valuedAt(id);
+            floors = DollarFloors.of(market, id);
             boolean isOption = terms.kind().isOption();
             long premium = Rules.longOptionCharge(value);
             ofLong = isOption ? Maintenance.ofLong(terms, premium, loanHorizon) : Rules.longCharge(terms, value);
             ofShort = isOption
                     ? Maintenance.ofNaked(terms, premium, headTerms, headMark)
-                    : Rules.shortCharge(terms, value);
+                    : Rules.shortCharge(terms, value, floors);
             ofConcentration = Rules.concentrationCharge(terms, value);
             riskClass = market.classOf(id);
             membership = market.groupOf(riskClass);

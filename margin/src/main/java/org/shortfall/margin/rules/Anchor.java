@@ -4,13 +4,18 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.util.Collections;
 import java.util.Locale;
+import org.shortfall.margin.legacy.Version5Curve;
+import org.shortfall.margin.pricing.Calibration;
 import org.shortfall.margin.pricing.OptionCurve;
+import org.shortfall.margin.pricing.Payoff;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
 
 /**
  * All that the model prices one option from: terms, marks and the date. It also says how far the marks may move before
@@ -18,8 +23,16 @@ import org.shortfall.model.Scenarios;
  *
  * @param mark the option's own
  * @param today see {@link Market#today}
+ * @param overridden the option's mark is an operator's
  */
-public record Anchor(Terms option, Terms underlying, long underlyingMark, long mark, int today) {
+public record Anchor(
+        Terms option,
+        Terms underlying,
+        long underlyingMark,
+        long mark,
+        int today,
+        Version version,
+        boolean overridden) {
     /** The underlying may move by this share of its smaller stress move, or of a stated deviation if that is less. */
     private static final double UNDERLYING_BAND = 0.01;
 
@@ -38,6 +51,12 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
     /** An outdated quote matters if it changes a gain by this share of the underlying. */
     private static final double GAIN_THAT_MATTERS = 0.0025;
 
+    /** In the money, a mark under the value at this share of the stated volatility may come from wrong rates as well as a wrong volatility. */
+    private static final double LEAST_SHARE_OF_STATED = 0.5;
+
+    /** At 3% a year, a month's interest is the model's tolerance. */
+    private static final double YEARS_FOR_INTEREST_TO_MATTER = 1.0 / 12;
+
     private static final long MOST_BOUNCE = ONE / 50;
 
     private static final long EXERCISED_FROM = ONE / 100;
@@ -51,7 +70,19 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
     public static Anchor of(Market market, int option) {
         MarkedTerms listing = market.listing(option);
         MarkedTerms underlying = market.listing(listing.terms().underlying());
-        return new Anchor(listing.terms(), underlying.terms(), underlying.mark(), listing.mark(), market.today());
+        return new Anchor(
+                listing.terms(),
+                underlying.terms(),
+                underlying.mark(),
+                listing.mark(),
+                market.today(),
+                market.version(),
+                listing.overridden());
+    }
+
+    /** The same option at other marks. */
+    public Anchor at(long otherUnderlyingMark, long otherMark) {
+        return new Anchor(option, underlying, otherUnderlyingMark, otherMark, today, version, overridden);
     }
 
     /** Whether an option's values can change from one day to the next at the same marks. */
@@ -66,7 +97,7 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
      * fall below it, so the most extreme fall of its scan is allowed for. Any other underlying at zero may only be unpriced.
      */
     public static long ceiling(Terms option, Terms underlying, long underlyingMark) {
-        Anchor at = new Anchor(option, underlying, underlyingMark, 0, Market.NO_DATE);
+        Anchor at = new Anchor(option, underlying, underlyingMark, 0, Market.NO_DATE, Version.CURRENT, false);
         long price = Rules.delivered(option, underlyingMark);
         long lowest =
                 at.isOnFuture() ? Math.min(0, price - rounded(FuturesScan.EXTREME_RANGES * at.stressMoveEach())) : 0;
@@ -90,18 +121,18 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
 
     /** How far the underlying's mark may move either way. */
     public long underlyingBand() {
-        boolean isNarrower = usesStatedVolatility() && years() > 0;
+        boolean isNarrower = statesVolatility() && years() > 0;
         return (long) (UNDERLYING_BAND
                 * (isNarrower ? Math.min(stressMove(), statedDeviation() * underlyingMark) : stressMove()));
     }
 
-    /** How far the option's mark may move either way. */
+    /** How far the option's mark may move either way, before version 5. */
     public long markBand() {
-        if (usesStatedVolatility()) {
+        if (statesVolatility()) {
             return 2 * Limits.MAX_PRICE;
         }
         double premium = Math.min(
-                timeValue(),
+                version5Payoff().timeValue(price(), (double) mark),
                 mark - Math.max(0.0, (double) Rules.inTheMoney(option, Rules.delivered(option, underlyingMark))));
         return (long) Math.max(
                 0, Math.min(MARK_BAND * Math.min((double) mark, stressMoveEach()), TIME_VALUE_BAND * premium));
@@ -117,12 +148,28 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
      * its intrinsic value tells that there is next to none.
      */
     public boolean lacksModelPrice() {
-        return !usesStatedVolatility() && (mark <= 0 || (underlyingMark <= 0 && timeValue() == 0));
+        return (mark <= 0 || (underlyingMark <= 0 && !hasTimeValue())) && !usesStatedVolatility();
+    }
+
+    /**
+     * Whether a European option is marked lower than its underlying's rates allow. An American one's mark shows that it is about to be
+     * exercised, but this one's shows only that the forward price is not the model's, and one mark can't imply both that and a volatility.
+     *
+     * @param statesInterestRate if it does not, and interest could matter by the expiry, any mark with no time value shows that
+     */
+    public boolean contradictsRates(boolean statesInterestRate) {
+        if (!Rules.isEuropean(option, underlying) || mark <= 0 || underlyingMark <= 0) {
+            return false;
+        }
+        double leastDeviation = statesVolatility() ? statedDeviation() * LEAST_SHARE_OF_STATED : 0;
+        double least = Calibration.leastValueInTheMoney(payoff(), price(), leastDeviation);
+        boolean lacksRate = !statesInterestRate && years() >= YEARS_FOR_INTEREST_TO_MATTER;
+        return mark <= least - (lacksRate ? 0 : Calibration.PRICE_TOLERANCE * price());
     }
 
     /** Whether the underlying has moved so far from this mark that a quote from then may imply another volatility now. */
     public boolean hasMovedFarFrom(long quotedAt) {
-        return !usesStatedVolatility() && Math.abs(underlyingMark - quotedAt) > LARGE_MOVE * stressMove();
+        return Math.abs(underlyingMark - quotedAt) > LARGE_MOVE * stressMove() && !usesStatedVolatility();
     }
 
     /**
@@ -133,7 +180,7 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         if (mark == earlierQuote) {
             return false;
         }
-        OptionCurve earlier = new Anchor(option, underlying, earlierQuotedAt, earlierQuote, today).curve();
+        OptionCurve earlier = at(earlierQuotedAt, earlierQuote).curve();
         return Math.abs(earlier.valueAt(price(), 1) - mark)
                 < Math.abs(earlier.valueAt((double) Rules.delivered(option, other), 1) - mark);
     }
@@ -141,25 +188,43 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
     /** Whether a seller's worst loss would be markedly different by the volatility that its mark implied at {@code quotedAt}. */
     public boolean misstatesLossSince(long quotedAt) {
         Gains now = gains();
-        Gains atOldVolatility = gains(new Anchor(option, underlying, quotedAt, mark, today).curve());
+        Gains atOldVolatility = gains(at(quotedAt, mark).curve());
         return Math.abs(Collections.max(atOldVolatility) - Collections.max(now))
                 > GAIN_THAT_MATTERS * Math.abs(price());
     }
 
+    /** Whether the present model applies, and not that of versions 2 to 5. */
+    boolean isCalibrated() {
+        return version.has(RuleChange.MODEL_FITS_THE_MARK);
+    }
+
+    Calibration calibration() {
+        return Calibration.of(
+                payoff(), price(), (double) mark, statesVolatility() ? statedDeviation() : 0, reachesZero());
+    }
+
     OptionCurve curve() {
-        boolean reachesZero = isOnFuture() && price() <= FuturesScan.EXTREME_RANGES * stressMoveEach();
-        return usesStatedVolatility()
-                ? OptionCurve.stated(payoff(), price(), statedDeviation(), reachesZero)
-                : OptionCurve.implied(payoff(), price(), (double) mark, reachesZero);
+        if (isCalibrated()) {
+            return calibration().curve();
+        }
+        return statesVolatility()
+                ? Version5Curve.stated(version5Payoff(), price(), statedDeviation(), reachesZero())
+                : Version5Curve.implied(version5Payoff(), price(), (double) mark, reachesZero());
+    }
+
+    private boolean reachesZero() {
+        return isOnFuture() && price() <= FuturesScan.EXTREME_RANGES * stressMoveEach();
     }
 
     /** All that someone needs to price the option by hand, beyond its terms. */
     String describe() {
         OptionCurve curve = curve();
         String at = " with the underlying at " + Decimals.format(underlyingMark);
-        String source = usesStatedVolatility() ? ", as stated" : ", implied by its mark of " + Decimals.format(mark);
+        String source = usesStatedVolatility()
+                ? ", as stated"
+                : ", implied by its mark of " + Decimals.format(mark) + whatGaveWay();
         return switch (curve.model()) {
-            case INTRINSIC -> "intrinsic value" + at;
+            case INTRINSIC -> "intrinsic value" + at + whatGaveWay();
             case NORMAL ->
                 String.format(
                         Locale.ROOT,
@@ -181,6 +246,14 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         };
     }
 
+    private String whatGaveWay() {
+        if (!isCalibrated()) {
+            return "";
+        }
+        return (statesVolatility() ? "; the stated volatility does not give its mark" : "")
+                + (calibration().dropsRates() ? "; the stated rates do not give its mark, and are left out" : "");
+    }
+
     /** What a unit gains if its underlying's mark becomes this one. */
     long gainAt(long movedMark) {
         OptionCurve curve = curve();
@@ -196,18 +269,28 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
     Gains gains(OptionCurve curve) {
         long price = Rules.delivered(option, underlyingMark);
         double value = curve.valueAt((double) price, 1);
+        double mostLoss = mostLoss();
         long[] gains = new long[isOnFuture() ? FuturesScan.SCENARIOS : Scenarios.POINTS];
         for (int at = 0; at < gains.length; at++) {
             if (isOnFuture()) {
                 double moved = price + FuturesScan.ranges(at) * stressMoveEach();
-                gains[at] = rounded(
-                        FuturesScan.weight(at) * (curve.valueAt(moved, FuturesScan.volatilityFactor(at)) - value));
+                double gain = curve.valueAt(moved, FuturesScan.volatilityFactor(at)) - value;
+                gains[at] = rounded(FuturesScan.weight(at) * Math.max(gain, -mostLoss));
             } else {
                 double moved = (double) (price + Rules.stockGain(underlying.rates(), price, at));
-                gains[at] = rounded(curve.valueAt(moved, 1) - value);
+                gains[at] = rounded(Math.max(curve.valueAt(moved, 1) - value, -mostLoss));
             }
         }
         return Gains.owning(gains);
+    }
+
+    /** A unit can lose no more than it counts for in equity, even if the model values it higher. */
+    double mostLoss() {
+        if (!isCalibrated()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        boolean hasFloor = Rules.hasFloor(version, option, underlying, overridden);
+        return (double) Math.max(mark, hasFloor ? Rules.leastOptionValue(option, underlyingMark) : 0);
     }
 
     static long rounded(double gain) {
@@ -223,8 +306,8 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return (double) Rules.delivered(option, underlyingMark);
     }
 
-    private double timeValue() {
-        return payoff().timeValue(price(), (double) mark);
+    private boolean hasTimeValue() {
+        return isCalibrated() ? calibration().hasVariance() : version5Payoff().timeValue(price(), (double) mark) != 0;
     }
 
     /** In the underlying's mark: a future's range, or else the smaller of the two moves that is not zero. */
@@ -249,15 +332,35 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
                         / option.multiplier().hundredMillionths();
     }
 
-    private OptionCurve.Payoff payoff() {
-        double interestRate = (double) underlying.risk().interestRate() / ONE;
-        double yield = isOnFuture() ? interestRate : (double) underlying.risk().dividendYield() / ONE;
-        return OptionCurve.Payoff.of(
-                option.kind() == Kind.CALL, (double) option.strike(), interestRate, yield, years());
+    private Payoff payoff() {
+        return Payoff.of(
+                option.kind() == Kind.CALL,
+                !Rules.isEuropean(option, underlying),
+                (double) option.strike(),
+                interestRate(),
+                dividendYield(),
+                years());
+    }
+
+    private Version5Curve.Payoff version5Payoff() {
+        return Version5Curve.Payoff.of(
+                option.kind() == Kind.CALL, (double) option.strike(), interestRate(), dividendYield(), years());
+    }
+
+    private double interestRate() {
+        return (double) underlying.risk().interestRate() / ONE;
+    }
+
+    private double dividendYield() {
+        return isOnFuture() ? interestRate() : (double) underlying.risk().dividendYield() / ONE;
+    }
+
+    private boolean usesStatedVolatility() {
+        return statesVolatility() && (!isCalibrated() || calibration().usesStatedVolatility());
     }
 
     /** A volatility is for a year and is a share of the price, so it needs the time left and a price above zero. */
-    private boolean usesStatedVolatility() {
+    private boolean statesVolatility() {
         return option.risk().volatility() != 0 && isDated() && underlyingMark > 0 && option.strike() > 0;
     }
 

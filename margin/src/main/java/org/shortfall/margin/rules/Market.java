@@ -55,7 +55,7 @@ public interface Market {
             return listing.mark();
         }
         MarkedTerms underlying = listing(terms.underlying());
-        return Rules.hasFloor(version(), underlying.terms().kind(), listing.overridden())
+        return Rules.hasFloor(version(), terms, underlying.terms(), listing.overridden())
                 ? Math.max(listing.mark(), Rules.leastOptionValue(terms, underlying.mark()))
                 : listing.mark();
     }

@@ -29,6 +29,7 @@ public final class Reference {
     private final SortedMap<Integer, CurrencyTotals> currencies = new TreeMap<>();
     private final SortedMap<Integer, List<Reason>> doubted = new TreeMap<>();
     private final Set<Integer> shortsUnderStress = new HashSet<>();
+    private final Set<Integer> optionsUnderStress = new HashSet<>();
     private long feedMask;
     private boolean overridden;
 
@@ -108,8 +109,11 @@ public final class Reference {
         BigDecimal concentration = concentration(listing, units);
         if (terms.kind().isOption()) {
             Terms underlying = use(terms.underlying()).terms();
-            if (quantity.signum() < 0 && Stresses.usesVector(holdings.method(), underlying)) {
-                shortsUnderStress.add(instrument);
+            if (Stresses.usesVector(holdings.method(), underlying)) {
+                optionsUnderStress.add(instrument);
+                if (quantity.signum() < 0) {
+                    shortsUnderStress.add(instrument);
+                }
             }
         }
         if (!stresses.take(instrument, listing, quantity)) {
@@ -174,15 +178,18 @@ public final class Reference {
         return listing;
     }
 
-    /** After the account's own, those of the marks used, by instrument, with late ticks and unpriced shorts last. */
+    /** After the account's own, those of the marks used, by instrument, with late ticks and doubts about the model last. */
     private List<Reason> reasons(List<Reason> own, Reason.Flag flag) {
         Stream<Reason> ofMarks = doubted.entrySet().stream()
                 .flatMap(doubts -> doubts.getValue().stream()
                         .filter(reason -> !reason.cause().isOfShorts() || shortsUnderStress.contains(doubts.getKey()))
+                        .filter(reason ->
+                                !reason.cause().isOfStressedHolders() || optionsUnderStress.contains(doubts.getKey()))
                         .filter(reason -> !reason.cause().isOfTiedOnly())
                         .sorted())
                 .sorted(Comparator.comparing(reason -> reason.cause() == Reason.Cause.LATE_TICK
-                        || reason.cause().isOfShorts()));
+                        || reason.cause().isOfShorts()))
+                .sorted(Comparator.comparing(reason -> reason.cause().isOfStressedHolders()));
         return Reason.join(own, ofMarks.filter(reason -> reason.flag() == flag).toList());
     }
 }

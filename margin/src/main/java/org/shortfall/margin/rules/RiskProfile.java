@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
@@ -17,6 +18,7 @@ import org.shortfall.model.SettlementTime;
  *     or {@link #NO_CLASS}. See {@link Market#classOf}
  * @param volatility zero for the one that the option's mark implies
  * @param leastLongCharge the least that a long unit of a bond is charged
+ * @param style null if it is not stated: see {@link Rules#isEuropean}
  */
 public record RiskProfile(
         int riskClass,
@@ -28,9 +30,10 @@ public record RiskProfile(
         long dividendYield,
         long leastLongCharge,
         long leastShortCharge,
-        boolean settlesInTheMorning) {
+        boolean settlesInTheMorning,
+        @Nullable ExerciseStyle style) {
     public static final int NO_CLASS = -1;
-    public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false);
+    public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false, null);
 
     /** A bond with this multiplier is held by face value, and a unit is 100 of face. */
     private static final Multiplier BY_FACE = Multiplier.parse("0.01");
@@ -51,7 +54,8 @@ public record RiskProfile(
                 requireNonNullElse(stated.dividendYield(), 0L),
                 isByFace && !instrument.rates().statesLongRate() ? SEVEN_PERCENT_OF_FACE : 0,
                 isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0,
-                stated.settles() == SettlementTime.AM);
+                stated.settles() == SettlementTime.AM,
+                stated.style());
     }
 
     public RiskProfile inGroup(@Nullable String name, long share) {
@@ -65,6 +69,7 @@ public record RiskProfile(
                 dividendYield,
                 leastLongCharge,
                 leastShortCharge,
-                settlesInTheMorning);
+                settlesInTheMorning,
+                style);
     }
 }

@@ -84,6 +84,7 @@ public final class Strategies {
                 combination.shape(),
                 underlying.terms(),
                 underlying.mark(),
+                stock == null ? DollarFloors.AS_STATED : DollarFloors.of(market, key.underlying),
                 call == null ? null : call.listing().terms(),
                 call == null ? 0 : valueOf(call),
                 put == null ? null : put.listing().terms(),
@@ -166,7 +167,7 @@ public final class Strategies {
         if (!terms.kind().isOption()) {
             return isLong
                     ? Rules.longCharge(terms, leg.listing().mark())
-                    : Rules.shortCharge(terms, leg.listing().mark());
+                    : Rules.shortCharge(terms, leg.listing().mark(), DollarFloors.of(market, leg.instrument()));
         }
         MarkedTerms underlying = market.listing(terms.underlying());
         return isLong

@@ -99,7 +99,8 @@ public final class Stresses {
         }
         RiskVector vector = version.has(RuleChange.MODEL_VECTORS) ? market.vector(instrument) : null;
         List<Long> own = vector == null ? listing.scenarios() : vector.gains();
-        BigDecimal minimum = Rules.times(units.abs(), Rules.classMinimum(units.signum() < 0, listing.mark()));
+        BigDecimal minimum = Rules.times(
+                units.abs(), DollarFloors.of(market, instrument).onOption(units.signum() < 0, listing.mark()));
         return new StressedLeg(
                 instrument, quantity, units, points.mapToObj(own::get).toList(), minimum, vector);
     }

@@ -53,7 +53,8 @@ final class ChainInputs extends RandomInputs {
                 0,
                 0,
                 0,
-                false);
+                false,
+                null);
         return terms(
                         isStock ? Kind.STOCK : Kind.FUTURE,
                         Multiplier.of(isStock ? 1 : 100),

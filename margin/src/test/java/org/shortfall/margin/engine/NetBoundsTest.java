@@ -446,7 +446,7 @@ class NetBoundsTest {
 
     private static Terms future(int riskClass, long spreadMargin) {
         return Fixtures.terms(Kind.FUTURE, 1, Terms.NO_UNDERLYING, 0)
-                .withRisk(new RiskProfile(riskClass, null, 0, spreadMargin, 0, 0, 0, 0, 0, false));
+                .withRisk(new RiskProfile(riskClass, null, 0, spreadMargin, 0, 0, 0, 0, 0, false, null));
     }
 
     /** A call that is too far out of the money to have a floor. */

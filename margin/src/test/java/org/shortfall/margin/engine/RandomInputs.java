@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.Anchor;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
@@ -115,7 +117,13 @@ class RandomInputs {
                 0,
                 random.nextInt(2) * 7L * ONE,
                 random.nextInt(2) * 7L * ONE,
-                random.nextInt(4) == 0);
+                random.nextInt(4) == 0,
+                style());
+    }
+
+    private @Nullable ExerciseStyle style() {
+        int choice = random.nextInt(8);
+        return choice == 0 ? ExerciseStyle.AMERICAN : choice == 1 ? ExerciseStyle.EUROPEAN : null;
     }
 
     long houseMultiplier() {

@@ -7,12 +7,14 @@ import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.shortfall.margin.legacy.Version5Curve;
 import org.shortfall.margin.pricing.OptionCurve;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Version;
 
 /**
  * While the marks stay in an anchor's bands, its vector gives a charge within 5% of the legs' gross charges of what a full
@@ -72,12 +74,13 @@ class BandTest {
         Terms option = Fixtures.terms(isCall ? Kind.CALL : Kind.PUT, 100, 0, inCents(strike))
                 .withExpiryDay(TODAY + days)
                 .withRisk(risk(stated, 0, 0));
-        var payoff = OptionCurve.Payoff.of(
+        var payoff = Version5Curve.Payoff.of(
                 isCall, (double) option.strike(), (double) rate / ONE, (double) dividends / ONE, years);
-        OptionCurve truth = OptionCurve.stated(payoff, spot, deviation, false);
+        OptionCurve truth = Version5Curve.stated(payoff, spot, deviation, false);
 
         long price = inCents(spot);
-        Anchor then = new Anchor(option, underlying, price, inCents(truth.valueAt((double) price, 1)), TODAY);
+        Anchor then = new Anchor(
+                option, underlying, price, inCents(truth.valueAt((double) price, 1)), TODAY, Version.V4, false);
         long moved = price + (long) (UNDERLYING_BANDS * then.underlyingBand() * towardsTheEdges()) / CENT * CENT;
         double volatilityFactor = random.nextBoolean() ? 1 : 1 + 0.1 * random.nextGaussian() * random.nextDouble();
         long mark = inCents(truth.valueAt((double) moved, volatilityFactor));
@@ -86,7 +89,7 @@ class BandTest {
                 || isAtParity(then) != AT_PARITY) {
             return Double.NaN;
         }
-        Anchor now = new Anchor(option, underlying, moved, mark, TODAY);
+        Anchor now = then.at(moved, mark);
         Gains kept = then.gains();
         Gains repriced = now.gains();
         double worst = 0;
@@ -115,7 +118,7 @@ class BandTest {
         boolean isScanned = underlying.kind() == Kind.FUTURE;
         double charge = isScanned
                 ? (units < 0 ? FuturesScan.shortOptionMinimum(underlying.contractMargin()) / 100.0 : 0)
-                : (double) (Math.abs(units) * Rules.classMinimum(units < 0, now.mark()));
+                : (double) (Math.abs(units) * DollarFloors.AS_STATED.onOption(units < 0, now.mark()));
         for (int at = 0; at < vector.size(); at++) {
             double hedgeGain = isScanned
                     ? FuturesScan.futureGain(underlying.contractMargin(), at) / 100.0
@@ -145,7 +148,7 @@ class BandTest {
     }
 
     private static RiskProfile risk(long volatility, long rate, long dividends) {
-        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, rate, dividends, 0, 0, false);
+        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, rate, dividends, 0, 0, false, null);
     }
 
     private static long inCents(double amount) {

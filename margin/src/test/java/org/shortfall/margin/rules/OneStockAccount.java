@@ -28,7 +28,8 @@ public final class OneStockAccount implements Market {
     private static final Pattern OPTION =
             Pattern.compile("(\\S+) ([CP])([\\d.]+)(?:/(-?\\d+)(?:am)?)? @(\\S+)(?: x(\\S+))?(?: >(\\S+))?");
 
-    private static final RiskProfile MORNING = new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, true);
+    private static final RiskProfile MORNING =
+            new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, true, null);
 
     private final List<MarkedTerms> listings = new ArrayList<>();
     private final List<Lot> lots = new ArrayList<>();

@@ -9,10 +9,12 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
 
 /** The engine's quicker ways to gains give exactly what the plain ones do. */
 class VectorPricerTest {
@@ -56,15 +58,19 @@ class VectorPricerTest {
         long volatility = random.nextInt(4) == 0 ? random.nextLong(2 * ONE) : 0;
         Terms underlying = Fixtures.terms(random.nextInt(10) == 0 ? Kind.FUTURE : Kind.STOCK, 1, Terms.NO_UNDERLYING, 0)
                 .withRates(rates(random))
-                .withRisk(risk(0, interest));
+                .withRisk(risk(0, interest, ExerciseStyle.AMERICAN));
         Terms option = Fixtures.terms(kind, 100, 0, strike)
                 .withExpiryDay(TODAY - 2 + random.nextInt(400))
-                .withRisk(risk(volatility, 0));
-        return new Anchor(option, underlying, price, mark, TODAY);
+                .withRisk(risk(volatility, 0, random.nextBoolean() ? ExerciseStyle.AMERICAN : ExerciseStyle.EUROPEAN));
+        Version version = random.nextInt(10) == 0 ? Version.V5 : Version.CURRENT;
+        Anchor anchor = new Anchor(option, underlying, price, mark, TODAY, version, random.nextInt(10) == 0);
+        // A stated volatility seldom suits a random mark, so some marks are made from it.
+        double deviation = (double) volatility / ONE * Math.sqrt(Math.max(0.5, option.expiryDay() - TODAY) / 365);
+        return volatility != 0 && random.nextBoolean() ? anchor.at(strike, near(strike, 0.4 * deviation)) : anchor;
     }
 
-    private static RiskProfile risk(long volatility, long interest) {
-        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, interest, 0, 0, 0, false);
+    private static RiskProfile risk(long volatility, long interest, ExerciseStyle style) {
+        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, interest, 0, 0, 0, false, style);
     }
 
     /** Each move is in whole percent, or of any size up to a fall to nothing. */

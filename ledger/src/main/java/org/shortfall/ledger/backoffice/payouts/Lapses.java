@@ -35,7 +35,7 @@ public record Lapses(Sections state, Effects effects) {
         Anchor now = Anchor.of(state.instruments.presentMarket(), id);
         return new MarksAtExpiry(state)
                 .closes(id)
-                .mapToObj(close -> new Anchor(now.option(), now.underlying(), close, now.mark(), now.today()))
+                .mapToObj(close -> now.at(close, now.mark()))
                 .anyMatch(anchor -> anchor.isFarUnderIntrinsic(price)
                         || (state.versions.has(RuleChange.EXERCISE_FROM_A_CENT) && anchor.isFarUnderExercise(price)));
     }

@@ -15,7 +15,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
- * Doubts an option on an index that is marked under the floor of other options, and has not been quoted since the index moved
+ * Doubts a European option that is marked under the floor of American ones, and has not been quoted since its underlying moved
  * there. It may really be worth that little, as it can't be exercised early, but only a quote can say so.
  */
 public final class LaggingOptions implements Section {
@@ -45,7 +45,8 @@ public final class LaggingOptions implements Section {
     void anchored(int id, Terms option, long mark, long delivered) {
         long inTheMoney = Rules.inTheMoney(option, delivered);
         if (inTheMoney <= mark
-                || !instruments.isIndex(option.underlying())
+                || !Rules.isEuropean(
+                        option, instruments.get(option.underlying()).terms())
                 || !state.versions.has(RuleChange.LAGGING_INDEX_OPTIONS)) {
             clear(id);
             return;
@@ -110,7 +111,8 @@ public final class LaggingOptions implements Section {
         }
     }
 
-    private long indexTimeNs(int option) {
+    /** When the option's underlying was last priced. */
+    long indexTimeNs(int option) {
         int index = instruments.get(option).terms().underlying();
         PriceOverride override = state.adjustments.of(index).override();
         return override != null

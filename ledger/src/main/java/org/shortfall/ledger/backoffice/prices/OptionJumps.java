@@ -117,10 +117,10 @@ public final class OptionJumps {
 
     /**
      * What the option has gained since the trusted quote and can't lose again while its underlying stays. Its latest mark alone could be one
-     * that lags. An index option may really trade under its intrinsic value.
+     * that lags. A European option may really trade under its intrinsic value.
      */
     private long kept(int id, Terms option, Terms underlying, long delivered) {
-        return underlying.kind() == Kind.INDEX
+        return Rules.isEuropean(option, underlying)
                 ? 0
                 : Math.min(table.latest(id).mark(), Rules.inTheMoney(option, delivered));
     }

@@ -33,6 +33,7 @@ public final class PriceDoubts {
     public final OptionJumps jumps;
     public final LaggingOptions lagging;
     public final UnquotedOptions unquoted;
+    public final ContradictedRates contradictedRates;
     public final MarkHistory history = new MarkHistory();
     public final SuspectOptions options;
     public final Confirmations confirmations;
@@ -56,6 +57,7 @@ public final class PriceDoubts {
         jumps = new OptionJumps(state);
         lagging = new LaggingOptions(state);
         unquoted = new UnquotedOptions(state);
+        contradictedRates = new ContradictedRates(state);
         options = new SuspectOptions(state, jumps, lagging);
         confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
@@ -128,6 +130,7 @@ public final class PriceDoubts {
     /** The instrument's id is about to mean nothing. */
     void forget(int id) {
         unquoted.clear(id);
+        contradictedRates.clear(id);
         manual.forget(id);
         quiet.forget(id);
         ahead.forget(id);
@@ -156,6 +159,7 @@ public final class PriceDoubts {
             ahead.afterEpoch(beforeNs);
             lagging.afterEpoch();
             unquoted.afterEpoch();
+            contradictedRates.afterEpoch();
             earlyFills.afterEpoch();
             state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
             unmentioned.drop(epoch.drops());

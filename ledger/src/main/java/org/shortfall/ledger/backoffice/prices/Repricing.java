@@ -62,6 +62,7 @@ public final class Repricing implements Section {
         state.versions.onActivation(RuleChange.MODEL_VECTORS, this::begin);
         state.versions.onActivation(
                 RuleChange.OPTIONS_PRICED_AT_THE_MARKS, () -> instruments.forEachListed(outdated::add));
+        state.versions.onActivation(RuleChange.MODEL_FITS_THE_MARK, () -> instruments.forEachListed(outdated::add));
     }
 
     /**
@@ -147,10 +148,9 @@ public final class Repricing implements Section {
         for (int option : options) {
             RiskVector vector = market.vector(option);
             toTell(option, vector);
-            doubt(
-                    option,
-                    vector instanceof RiskVector.Modelled modelled
-                            && modelled.anchor().lacksModelPrice());
+            Anchor anchor = vector instanceof RiskVector.Modelled modelled ? modelled.anchor() : null;
+            doubt(option, anchor != null && anchor.lacksModelPrice());
+            state.prices.contradictedRates.priced(option, anchor);
         }
     }
 
@@ -164,6 +164,7 @@ public final class Repricing implements Section {
             if (!instruments.isOption(id)) {
                 anchors.clear(id);
                 doubt(id, false);
+                state.prices.contradictedRates.clear(id);
             }
         }
         for (int i = 0; i < ids.length; i++) {
@@ -191,8 +192,7 @@ public final class Repricing implements Section {
             anchors.useSupplied(option, vector.underlyingMark());
             return;
         }
-        Anchor anchor =
-                new Anchor(definition.terms(), underlyingTerms, price, instruments.mark(option), instruments.today());
+        Anchor anchor = instruments.presentMarket().anchor(option);
         // From version 5 no move waits, or a supplied vector would stand for too long. The band takes in a bounce
         // instead.
         long band = Math.max(anchor.underlyingBand(), isAtTheMarks() ? anchor.bounce() : 0);

@@ -182,13 +182,7 @@ public final class UnquotedOptions implements Section {
     }
 
     private Anchor anchor(int id) {
-        Terms option = instruments.get(id).terms();
-        return new Anchor(
-                option,
-                instruments.get(option.underlying()).terms(),
-                instruments.mark(option.underlying()),
-                instruments.mark(id),
-                instruments.today());
+        return instruments.presentMarket().anchor(id);
     }
 
     @Override

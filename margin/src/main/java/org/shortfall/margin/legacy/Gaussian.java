@@ -1,4 +1,4 @@
-package org.shortfall.margin.pricing;
+package org.shortfall.margin.legacy;
 
 /**
  * The standard normal distribution, from a table of its Taylor series. That takes no exponential, and keeps about ten
@@ -22,26 +22,6 @@ final class Gaussian {
     static double above(double x) {
         double size = sizeOf(x);
         return onSideOf(x, tail((int) rowOf(size), offsetOf(size)));
-    }
-
-    /**
-     * Replaces the first so many of an array by the shares {@link #above} them. Each step has a loop of its own, so that the compiler does
-     * all but the table's for several numbers at once. The other arrays are room to work in.
-     */
-    static void above(double[] xs, int count, double[] work, double[] offsets, int[] rows) {
-        for (int i = 0; i < count; i++) {
-            work[i] = rowOf(sizeOf(xs[i]));
-            offsets[i] = offsetOf(sizeOf(xs[i]));
-        }
-        for (int i = 0; i < count; i++) {
-            rows[i] = (int) work[i];
-        }
-        for (int i = 0; i < count; i++) {
-            work[i] = tail(rows[i], offsets[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            xs[i] = onSideOf(xs[i], work[i]);
-        }
     }
 
     private static double sizeOf(double x) {

@@ -1,4 +1,4 @@
-package org.shortfall.margin.pricing;
+package org.shortfall.margin.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -8,10 +8,10 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.margin.legacy.Version5Curve.Payoff;
 import org.shortfall.margin.pricing.OptionCurve.Model;
-import org.shortfall.margin.pricing.OptionCurve.Payoff;
 
-class OptionCurveTest {
+class Version5CurveTest {
     /** Worked out to 30 digits with mpmath. */
     @ParameterizedTest
     @CsvSource({
@@ -63,9 +63,9 @@ class OptionCurveTest {
         double deviation = volatility * Math.sqrt(years);
         double intrinsic = payoff.intrinsic(price);
 
-        assertThat(OptionCurve.stated(payoff, price, deviation, false).valueAt(price, 1))
+        assertThat(Version5Curve.stated(payoff, price, deviation, false).valueAt(price, 1))
                 .isCloseTo(Math.max(value, intrinsic), within(1e-4));
-        assertThat(OptionCurve.implied(payoff, price, value, false).deviation())
+        assertThat(Version5Curve.implied(payoff, price, value, false).deviation())
                 .isCloseTo(value > intrinsic ? deviation : 0, within(2e-4));
     }
 
@@ -80,7 +80,7 @@ class OptionCurveTest {
     /** A call at 10 whose future is at -5, with a deviation of 12. The values are from mpmath. */
     @Test
     void aPriceThroughZeroTakesTheNormalModel() {
-        OptionCurve curve = OptionCurve.implied(Payoff.of(true, 10, 0, 0, 0), -5, 0.607042419665, true);
+        Version5Curve curve = Version5Curve.implied(Payoff.of(true, 10, 0, 0, 0), -5, 0.607042419665, true);
 
         assertThat(curve.model()).isEqualTo(Model.NORMAL);
         assertThat(curve.deviation()).isCloseTo(12, within(1e-8));
@@ -94,7 +94,7 @@ class OptionCurveTest {
         "true, 3, 4, NORMAL", "false, 80, 100, NORMAL", "false, 0, 100, INTRINSIC", "true, 0, 1, NORMAL"
     })
     void aMarkThatBlacksModelCannotGiveTakesAnother(boolean isCall, double price, double mark, Model model) {
-        assertThat(OptionCurve.implied(Payoff.of(isCall, 100, 0, 0, 0), price, mark, false)
+        assertThat(Version5Curve.implied(Payoff.of(isCall, 100, 0, 0, 0), price, mark, false)
                         .model())
                 .isEqualTo(model);
     }
@@ -111,7 +111,7 @@ class OptionCurveTest {
             price *= isNegative ? -1 : 1;
             Payoff payoff = Payoff.of(random.nextBoolean(), strike, 0, 0, 0);
             double mark = payoff.intrinsic(price) + Math.rint(Math.pow(10, random.nextDouble(16)));
-            OptionCurve curve = OptionCurve.implied(payoff, price, mark, isNegative);
+            Version5Curve curve = Version5Curve.implied(payoff, price, mark, isNegative);
 
             assertThat(Math.abs(curve.valueAt(price, 1) - mark))
                     .as("%s at %s, marked %s", payoff, price, mark)
@@ -133,9 +133,9 @@ class OptionCurveTest {
                     0.1 * random.nextDouble(),
                     0.02,
                     random.nextDouble());
-            OptionCurve curve = trial % 2 == 0
-                    ? OptionCurve.implied(payoff, 100, 40 * random.nextDouble(), trial % 3 == 0)
-                    : OptionCurve.stated(payoff, 100, random.nextDouble(), trial % 3 == 0);
+            Version5Curve curve = trial % 2 == 0
+                    ? Version5Curve.implied(payoff, 100, 40 * random.nextDouble(), trial % 3 == 0)
+                    : Version5Curve.stated(payoff, 100, random.nextDouble(), trial % 3 == 0);
             hash = 31 * hash + Double.doubleToLongBits(curve.valueAt(200 * random.nextDouble(), 0.75));
         }
         assertThat(hash).isEqualTo(-4379021880981093602L);

@@ -1,0 +1,170 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.shortfall.model.Reason.Cause.CONTRADICTED_RATES;
+import static org.shortfall.model.Reason.Cause.NO_MODEL_PRICE;
+import static org.shortfall.model.Reason.Cause.UNQUOTED_OPTION;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+
+/** The model reproduces an option's mark, or its holders are flagged. The right figures were worked out with mpmath. */
+class ModelFitsTheMarkTest {
+    private static final String TODAY = "2027-02-19";
+    private static final String MOVES = " move_down=0.08 move_up=0.06";
+    private static final String INDEX = "X kind=index price=6000" + MOVES;
+    private static final String RATES = " interest_rate=0.045 yield=0.013";
+    private static final String FUND = "F kind=stock price=600 class=X" + MOVES;
+    private static final String FOR_A_YEAR = " underlying=X expiry=2028-02-19 settles=pm";
+    private static final String PUT = "P kind=put strike=6600 price=591.21" + FOR_A_YEAR;
+    private static final String HEDGED = "F=10000 P=10";
+    private static final String STOCK = "X kind=stock price=100";
+    private static final String SHORT_PUT = "P kind=put underlying=X strike=85 expiry=2027-04-20 price=";
+
+    @Test
+    void anIndexPutUnderItsIntrinsicValueIsPricedAsEuropeanFromTheUpgradeOn() {
+        PortfolioDesk market = new PortfolioDesk(Version.V5, TODAY, INDEX + RATES, FUND, PUT);
+        String hedged = market.open("portfolio", HEDGED);
+        assertThat(market.requirement(hedged)).isEqualTo(375);
+
+        market.desk.rig.apply(new Activation(Version.V6));
+
+        assertThat(market.requirement(hedged)).isEqualTo(134_059.63);
+        assertThat(market.margin(hedged).reasons()).isEmpty();
+        market.desk.restart();
+        assertThat(market.requirement(hedged)).isEqualTo(134_059.63);
+    }
+
+    @Test
+    void aBoxNeedsOnlyItsMinimum() {
+        PortfolioDesk market = new PortfolioDesk(
+                INDEX + RATES,
+                "C1 kind=call strike=6000 price=495.08" + FOR_A_YEAR,
+                "P1 kind=put strike=6000 price=308.56" + FOR_A_YEAR,
+                "C2 kind=call strike=7000 price=96.37" + FOR_A_YEAR,
+                "P2 kind=put strike=7000 price=865.85" + FOR_A_YEAR);
+
+        assertThat(market.requirement("portfolio", "C1=-10 P1=10 C2=10 P2=-10")).isEqualTo(1_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"index, american, 375, 880000", "stock, european, 134059.63, 865850", "stock, american, 375, 880000"})
+    void aStatedStyleDecidesTheModelAndTheFloorWhateverTheUnderlying(
+            String kind, String style, double hedged, double deepValue) {
+        PortfolioDesk market = new PortfolioDesk(
+                INDEX.replace("index", kind) + RATES,
+                FUND,
+                PUT + " style=" + style,
+                "DEEP kind=put strike=7000 price=865.85 style=" + style + FOR_A_YEAR);
+
+        assertThat(market.requirement("portfolio", HEDGED)).isEqualTo(hedged);
+        assertThat(market.margin(market.open("rules", "DEEP=10")).equity().doubleValue())
+                .isEqualTo(deepValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', '', 591.21, true",
+        "'', '', 600, true",
+        "'', ' volatility=0.3', 601, true",
+        "' interest_rate=0.0045 yield=0.013', '', 591.21, true",
+        "' interest_rate=0', '', 599, false",
+        "' interest_rate=0.045 yield=0.013', ' volatility=0.001', 591.21, false",
+        "'', '', 700, false"
+    })
+    void aEuropeanMarkThatTheRatesCannotGiveFlagsThoseWhoAreChargedByTheModel(
+            String rates, String volatility, String mark, boolean isFlagged) {
+        PortfolioDesk market = new PortfolioDesk(INDEX + rates, FUND, PUT.replace("591.21", mark) + volatility);
+        FeedDesk feed = new FeedDesk(market);
+        List<String> stressed = List.of(market.open("portfolio", HEDGED), market.open("portfolio", "P=-1"));
+        String byRules = market.open("rules", "P=-1");
+        market.desk.restart();
+
+        for (String account : stressed) {
+            assertThat(feed.doubts(account)).isEqualTo(isFlagged ? List.of(CONTRADICTED_RATES) : List.of());
+        }
+        assertThat(feed.doubts(byRules)).isEmpty();
+    }
+
+    @Test
+    void statingTheRatesEndsTheFlag() {
+        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT);
+        String hedged = market.open("portfolio", HEDGED);
+
+        market.define("X" + RATES);
+
+        assertThat(market.margin(hedged).reasons()).isEmpty();
+        assertThat(market.requirement(hedged)).isEqualTo(134_059.63);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "X=5950; 5, false",
+        "X=5950; 5; P=660; 60, false",
+        "X=5950; 11, true",
+        "X=5950; P=620, true",
+        "X=5950 P=620, false",
+        "X=5950 P=620; 1, true",
+        "X=5950 P=620; X=6000, false",
+        "X=5950 P=620; 1; P=660, false"
+    })
+    void onAFeedTheQuoteHasTimeToFollowItsIndex(String steps, boolean isFlagged) {
+        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));
+        FeedDesk feed = new FeedDesk(market);
+        String hedged = market.open("portfolio", HEDGED);
+
+        feed.play("X=6000 F=600 P=620; " + steps);
+
+        assertThat(feed.doubts(hedged)).isEqualTo(isFlagged ? List.of(CONTRADICTED_RATES) : List.of());
+    }
+
+    /** The mark implies 0.6002. */
+    @ParameterizedTest
+    @CsvSource({"V6, 0.001, 48617.87", "V6, 9.5, 48617.87", "V6, 0.5, 48617.87", "V6, 0.57, 48030.76", "V5, 0.001, 3750"
+    })
+    void aStatedVolatilityStandsOnlyIfItGivesTheMark(Version version, String volatility, double requirement) {
+        PortfolioDesk market = new PortfolioDesk(version, TODAY, STOCK, SHORT_PUT + "3.37 volatility=" + volatility);
+
+        assertThat(market.requirement("portfolio", "P=-100")).isEqualTo(requirement);
+    }
+
+    @Test
+    void aStatedVolatilityHidesNeitherAMissingMarkNorAnOldOne() {
+        PortfolioDesk market = new PortfolioDesk(STOCK, SHORT_PUT + "0 volatility=0.6");
+        FeedDesk feed = new FeedDesk(market);
+        String seller = market.open("portfolio", "P=-100");
+        assertThat(feed.doubts(seller)).containsExactly(NO_MODEL_PRICE);
+
+        feed.play("X=100 P=3.37");
+        assertThat(feed.doubts(seller)).isEmpty();
+        feed.play("X=90; 1");
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+    }
+
+    /** At 45% a year the call could not be worth under 36. */
+    @Test
+    void ratesThatCannotGiveAnAmericanMarkAreLeftOut() {
+        PortfolioDesk market =
+                new PortfolioDesk(STOCK + " interest_rate=0.45", "C kind=call strike=100 price=5" + FOR_A_YEAR);
+
+        assertThat(market.requirement("portfolio", "X=-100 C=1")).isCloseTo(410.43, within(0.01));
+    }
+
+    @Test
+    void aLongOptionLosesNoMoreThanItCountsForInEquity() {
+        PortfolioDesk market = new PortfolioDesk(STOCK, "C kind=call strike=90 price=7" + FOR_A_YEAR);
+        String buyer = market.open("portfolio", "C=1");
+        assertThat(market.margin(buyer).equity()).isEqualByComparingTo("800");
+        assertThat(market.requirement(buyer)).isEqualTo(800);
+
+        market.save(new PriceOverride("C", Desk.price("7"), "kim", "halted", market.nowS * Desk.SECOND));
+
+        assertThat(market.requirement(buyer)).isEqualTo(700);
+    }
+}
