@@ -84,19 +84,25 @@ class UpgradeIT {
         }
     }
 
-    /** From 0.4.0 the journal knows that the drop copy had not logged out when the nodes were killed. */
+    /**
+     * From 0.4.0 the journal knows that the drop copy had not logged out when the nodes were killed. The old configuration states
+     * no hours, so the session is always due, and is absent until it has had a connection under version 5 or later.
+     */
     private void aDropCopyThatHadNotLoggedOutIsMissed(String version) throws Exception {
-        if (version.compareTo("0.4.0") < 0) {
-            return;
+        if (version.compareTo("0.4.0") >= 0) {
+            dismissGap("");
         }
+        if (version.compareTo("0.5.0") < 0) {
+            dismissGap("absent-");
+        }
+    }
+
+    private void dismissGap(String prefix) throws Exception {
+        String gap = prefix + folder.config().fixSessions().getFirst().name();
         // These accounts are in different shards.
         for (String account : List.of("DESK", "FUND")) {
-            Shell.await(
-                    account + "'s flag",
-                    () -> DayFigures.doubts(answer(account)),
-                    it -> it.contains("rejected_report"));
+            Shell.await(account + "'s flag", () -> answer(account).toString(), it -> it.contains("gap " + gap));
         }
-        String gap = folder.config().fixSessions().getFirst().senderCompId();
         cluster.output("dismiss", "--gap", gap, "--reason", "it has sent nothing since");
     }
 
@@ -199,6 +205,9 @@ class UpgradeIT {
             venue.awaitSaved();
             assertThat(venue.rejects()).isEmpty();
             assertThat(venue.disconnects()).isZero();
+            if (version.compareTo("0.5.0") < 0) {
+                dismissGap("reset-");
+            }
             awaitDoubts("DESK", undated);
             // The two repeats change nothing: 10,000 - 10 x 8 - 0.5 x 8 - 5 x 9 + 15.5 x 10.
             assertFigures("DESK", "10026.00", "38.75", undated);

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.SessionDeclarations;
 
 /**
  * What every node and client of a cluster agrees on. It holds no secret. Shards are counted from 1.
@@ -139,6 +140,11 @@ public record ClusterConfig(
                 archive,
                 slots.grownTo(shardCount() + added.size() / REPLICAS),
                 fixSessions);
+    }
+
+    public SessionDeclarations sessionDeclarations() {
+        return new SessionDeclarations(
+                fixSessions.stream().map(FixSession::declaration).toList());
     }
 
     public ClusterConfig withFixSession(FixSession session) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionHours;
 
 /**
@@ -129,6 +130,27 @@ public record FixSession(
 
     public String copyName() {
         return requireNonNullElse(copy, DEFAULT_COPY);
+    }
+
+    /** The shards know the session by this name, and an operator types it to dismiss its gap. */
+    public String name() {
+        String name = senderCompId + (targetCompId.equals(DEFAULT_TARGET) ? "" : ":" + targetCompId);
+        return name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
+    }
+
+    /** Whether the other session is part of another copy of the same reports. */
+    public boolean isCopiedBy(FixSession other) {
+        return source.equals(other.source) && !copyName().equals(other.copyName());
+    }
+
+    public SessionDeclarations.Declaration declaration() {
+        return new SessionDeclarations.Declaration(
+                source,
+                name(),
+                copyName(),
+                hours,
+                requireNonNullElse(holidays, List.of()),
+                requireNonNullElse(accounts, List.of()));
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */
@@ -275,7 +297,9 @@ public record FixSession(
         Set<String> seen = new HashSet<>();
         for (FixSession session : sessions) {
             String label = "the FIX session from " + session.senderCompId + " to " + session.targetCompId;
-            Checks.require(seen.add(label), label + " is listed twice");
+            Checks.require(
+                    seen.add(label),
+                    label + " is listed twice. A second copy needs another sender_comp_id or target_comp_id");
         }
     }
 

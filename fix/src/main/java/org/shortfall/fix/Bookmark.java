@@ -21,32 +21,31 @@ record Bookmark(
         Landmark landmark,
         boolean loggedOut,
         List<Integer> dropped,
-        boolean answersProbes,
-        boolean resendsReports,
-        int unprovenSkip) {
+        boolean answersProbes) {
     static final Bookmark NEW = new Bookmark(1, 1, Landmark.NONE, true);
     static final Bookmark UNKNOWN = new Bookmark(1, 1, Landmark.NONE, false);
 
     /** All that the node's own file keeps. */
     Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut) {
-        this(firstMissing, next, landmark, loggedOut, List.of(), false, false, 0);
+        this(firstMissing, next, landmark, loggedOut, List.of(), false);
     }
 
     /** What is missing from a copy that is closed is asked for once more, but has been dealt with. */
     static Bookmark of(SessionCopy copy) {
         SessionBookmark saved = copy.latest().bookmark();
+        // Release 0.5.0 judged some GapFills only at the next report. Those numbers are asked for again.
+        int firstMissing =
+                saved.unprovenSkip() == 0 ? saved.firstMissing() : Math.min(saved.firstMissing(), saved.unprovenSkip());
         return new Bookmark(
-                saved.firstMissing(),
+                firstMissing,
                 saved.next(),
                 new Landmark(saved.landmark(), saved.fingerprint(), saved.trade()),
                 !copy.isOpen(),
                 copy.isOpen() ? saved.dropped() : List.of(),
-                saved.answersProbes(),
-                saved.resendsReports(),
-                saved.unprovenSkip());
+                saved.answersProbes());
     }
 
-    SessionBookmark toJournaled(int skippedBefore, long firstSentNs) {
+    SessionBookmark toJournaled() {
         return new SessionBookmark(
                 firstMissing,
                 next,
@@ -54,33 +53,20 @@ record Bookmark(
                 landmark.fingerprint(),
                 dropped,
                 answersProbes,
-                resendsReports,
-                unprovenSkip,
+                false,
+                0,
                 landmark.trade(),
-                skippedBefore,
-                firstSentNs);
+                0,
+                0);
     }
 
     /** The same, but not past this message. */
     Bookmark before(int number) {
-        return new Bookmark(
-                Math.min(firstMissing, number),
-                next,
-                landmark,
-                loggedOut,
-                dropped,
-                answersProbes,
-                resendsReports,
-                unprovenSkip);
-    }
-
-    Bookmark resendingReports(boolean resends, int skip) {
-        return new Bookmark(
-                firstMissing, next, landmark, loggedOut, dropped, answersProbes, resends, resends ? 0 : skip);
+        return new Bookmark(Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes);
     }
 
     Bookmark answeringProbes(boolean answers) {
-        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers, resendsReports, unprovenSkip);
+        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers);
     }
 
     /**

@@ -25,7 +25,7 @@ final class CopyFinder {
     CopyFinder(FixSession config, Shards shards, Scheduler scheduler) {
         this.scheduler = scheduler;
         this.shards = shards;
-        name = Reporter.nameOf(config);
+        name = config.name();
     }
 
     /** Each shard's answer. One that has not answered in time is empty. */

@@ -103,7 +103,7 @@ final class DropCopy implements AutoCloseable {
 
     /** They may be true fills from before the revocation, and their numbers count as received. */
     private CompletableFuture<?> openGapForDenied() {
-        String gap = "revoked-" + Reporter.nameOf(config);
+        String gap = "revoked-" + config.name();
         return booker.openGap(
                 gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
                 "reports from %s are not booked, and their node's log has them: %s"

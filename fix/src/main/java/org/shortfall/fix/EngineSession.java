@@ -19,8 +19,10 @@ import quickfix.field.MsgType;
 import quickfix.field.NextExpectedMsgSeqNum;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
+import quickfix.field.RefTagID;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
+import quickfix.field.SessionRejectReason;
 import quickfix.field.TargetCompID;
 import quickfix.field.TestReqID;
 import quickfix.field.Text;
@@ -72,6 +74,32 @@ record EngineSession(Session session) {
             message.setString(BusinessRejectRefID.FIELD, refId);
         }
         session.send(message);
+    }
+
+    /** A session-level Reject of a field's value. */
+    void rejectValue(FixEnvelope rejected, int tag, String reason) {
+        Message message = ofType(MsgType.REJECT);
+        message.setInt(RefSeqNum.FIELD, rejected.number());
+        message.setInt(RefTagID.FIELD, tag);
+        message.setString(RefMsgType.FIELD, rejected.type());
+        message.setInt(SessionRejectReason.FIELD, SessionRejectReason.VALUE_IS_INCORRECT);
+        message.setString(Text.FIELD, reason);
+        session.send(message);
+    }
+
+    void logOut(String reason) {
+        Message message = ofType(MsgType.LOGOUT);
+        message.setString(Text.FIELD, reason);
+        session.send(message);
+    }
+
+    /** The engine dials only while this is set. It would log a connection out if it were cleared, so it stays set while there is one. */
+    void setDialling(boolean dials) {
+        if (dials || isConnected()) {
+            session.logon();
+        } else {
+            session.logout();
+        }
     }
 
     /** A Heartbeat as from the counterparty. The engine sees no reports, and would take a busy session for a dead one. */

@@ -32,6 +32,10 @@ record FixConnection(
         }
     }
 
+    void closeOnceWritten() {
+        connection.closeOnFlush();
+    }
+
     void close() {
         connection.closeNow();
     }

@@ -2,25 +2,17 @@ package org.shortfall.fix;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.time.DateTimeException;
-import java.time.ZoneOffset;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Times;
-import quickfix.FieldConvertError;
 import quickfix.MessageUtils;
 import quickfix.SessionID;
 import quickfix.field.ExecRefID;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
-import quickfix.field.OrigSendingTime;
 import quickfix.field.SenderCompID;
-import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
 import quickfix.field.TradeReportRefID;
 import quickfix.field.TradeReportTransType;
-import quickfix.field.converter.UtcTimestampConverter;
 
 /**
  * A message as the session sees it. The body is not parsed, so nothing in it can stop the session.
@@ -50,19 +42,6 @@ record FixEnvelope(String text, String type, int number) {
 
     boolean flag(int tag) {
         return field(tag).equals("Y");
-    }
-
-    /** The OrigSendingTime of a resent message. Zero if it has none, or only repeats SendingTime, as where it is not kept. */
-    long firstSentNs() {
-        String first = field(OrigSendingTime.FIELD);
-        try {
-            return first.equals(field(SendingTime.FIELD))
-                    ? 0
-                    : Times.toNs(
-                            UtcTimestampConverter.convertToLocalDateTime(first).toInstant(ZoneOffset.UTC));
-        } catch (FieldConvertError | DateTimeException | InvalidInputException e) {
-            return 0;
-        }
     }
 
     boolean isAdmin() {

@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
@@ -52,8 +54,8 @@ public final class FixGateway implements AutoCloseable {
     private final List<FixSession> sessions;
     private final FixMetrics counts;
     private final List<DropCopy> dropCopies = new ArrayList<>();
-    private final List<FixHealth> unstarted = new ArrayList<>();
-    private final List<Connector> connectors = new ArrayList<>();
+    private final List<FixHealth> unstarted = new CopyOnWriteArrayList<>();
+    private final List<Connector> connectors = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fix-tick").daemon().factory());
     private @Nullable ShardSender sender;
@@ -117,14 +119,37 @@ public final class FixGateway implements AutoCloseable {
             ThreadedSocketInitiator initiator =
                     new ThreadedSocketInitiator((_, _) -> dropCopy.session(), settings, MOST_UNHANDLED_MESSAGES);
             initiator.setIoFilterChainBuilder(chain -> dialer.buildFilterChain(chain, dropCopy.receiver()));
-            connectors.add(initiator);
-            initiator.start();
+            DialSchedule schedule = new DialSchedule(session);
+            BooleanSupplier isDue = () -> schedule.isOpenAt(Scheduler.SYSTEM.wallNs())
+                    || dropCopy.receiver().wasDropped();
+            Runnable follow =
+                    () -> follow(session, initiator, new EngineSession(dropCopy.session()), isDue.getAsBoolean());
+            follow.run();
+            repeat(follow, TICK_MS);
         } catch (InvalidInputException | ConfigError | RuntimeError e) {
-            LOG.error("Can't dial {}: {}", session.senderCompId(), e.getMessage());
-            counts.setState(session, FixHealth.State.FAILED, false);
-            unstarted.add(new FixHealth(
-                    session.source(), FixHealth.State.FAILED, "it can't be dialled: the node's log says why"));
+            onCannotDial(session, e);
         }
+    }
+
+    /** An initiator dials as soon as it starts, so it is not started before its hours. */
+    private void follow(FixSession session, Connector initiator, EngineSession engine, boolean isDue) {
+        if (connectors.contains(initiator)) {
+            engine.setDialling(isDue);
+        } else if (isDue) {
+            connectors.add(initiator);
+            try {
+                initiator.start();
+            } catch (ConfigError | RuntimeError e) {
+                onCannotDial(session, e);
+            }
+        }
+    }
+
+    private void onCannotDial(FixSession session, Exception failure) {
+        LOG.error("Can't dial {}: {}", session.senderCompId(), failure.getMessage());
+        counts.setState(session, FixHealth.State.FAILED, false);
+        unstarted.add(new FixHealth(
+                session.source(), FixHealth.State.FAILED, "it can't be dialled: the node's log says why"));
     }
 
     private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.mina.core.session.IoSession;
@@ -139,11 +140,16 @@ final class FixReceiver {
     /** Returns whether there is a link. */
     private boolean askOrAnswer() {
         Optional<Numbering.Request> due;
+        Queue<Runnable> replies;
         synchronized (this) {
             if (link == null || !link.from.isOpen()) {
                 return false;
             }
             due = link.askOrAnswer();
+            replies = link.replies;
+        }
+        for (Runnable reply; (reply = replies.poll()) != null; ) {
+            reply.run();
         }
         if (due.isPresent()) {
             parts.counts().add(config, Incident.RESEND_REQUEST);
@@ -335,7 +341,8 @@ final class FixReceiver {
             if (isLogon && !own.isResent(message)) {
                 resetIfFirst(message);
             }
-            return own.take(message);
+            own.take(message);
+            return true;
         }
         if (!isLogon) {
             LOG.warn("{} did not log on, and sent {}", config.senderCompId(), SessionLog.printable(message.text()));
@@ -361,7 +368,7 @@ final class FixReceiver {
     }
 
     private Handshake newHandshake(FixConnection with, Runnable proceed) {
-        return new Handshake(with, proceed, !last.bookmark().landmark().isKnown(), parts.reporter(), parts.scheduler());
+        return new Handshake(with, proceed, parts.reporter(), parts.scheduler());
     }
 
     private boolean acceptComplaint(FixEnvelope logout) {
@@ -375,6 +382,11 @@ final class FixReceiver {
             store.setNextSenderMsgSeqNum(number);
         });
         return remedy.isPresent();
+    }
+
+    /** Whether its last connection here ended with no Logout, so that the counterparty may still have reports for it. */
+    synchronized boolean wasDropped() {
+        return !last.bookmark().loggedOut();
     }
 
     synchronized FixHealth health() {

@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionProgress;
 
 /**
- * The session's earlier connections, at any node, and which of them a new one accounts for. Two copies of a session have
- * separate numberings, so a Logon's number only suggests where to go on from. A report that comes again is the proof.
+ * The session's earlier connections, at any node, and which of them a new one accounts for. A session has one numbering at a time,
+ * but the shards may list its connections out of order. So a Logon's number only suggests where to go on from, and a report that
+ * comes again is the proof.
  */
 final class Forerunners {
     /**
@@ -51,6 +53,7 @@ final class Forerunners {
 
     private final List<Earlier> earlier;
     private final int logonNumber;
+    private final LongPredicate isLeftToShards;
 
     /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new numbering. */
     private final @Nullable Earlier basis;
@@ -63,8 +66,12 @@ final class Forerunners {
     /** Those whose Logon had a number under which a report has come. */
     private final Set<Long> reused = new HashSet<>();
 
-    /** {@code earlier} is oldest first. */
-    Forerunners(List<Earlier> earlier, int logonNumber, boolean reset) {
+    /**
+     * @param earlier oldest first
+     * @param isLeftToShards picks the connections whose loss only the shards can judge, as another copy may have stood in for them
+     */
+    Forerunners(List<Earlier> earlier, int logonNumber, boolean reset, LongPredicate isLeftToShards) {
+        this.isLeftToShards = isLeftToShards;
         this.earlier = earlier;
         this.logonNumber = reset ? 1 : logonNumber;
         basis = earlier.reversed().stream()
@@ -111,14 +118,10 @@ final class Forerunners {
 
     /** Where the numbering goes on from. One that the Logon ends is given too, so that its loss can be described. */
     Bookmark start() {
-        Bookmark start = Optional.ofNullable(basis)
+        return Optional.ofNullable(basis)
                 .or(() -> openAndOurs().stream().reduce((_, later) -> later))
                 .map(Earlier::bookmark)
                 .orElse(Bookmark.NEW);
-        int skip = start.unprovenSkip() != 0 || earlier.isEmpty()
-                ? start.unprovenSkip()
-                : earlier.getLast().bookmark.unprovenSkip();
-        return start.resendingReports(earlier.stream().anyMatch(each -> each.bookmark.resendsReports()), skip);
     }
 
     /**
@@ -141,15 +144,13 @@ final class Forerunners {
         }
     }
 
-    /** Whether this node had an open connection of another numbering, which the Logon may go on with just as well. */
+    /** Whether a later connection, at any node, began another numbering. The Logon can then go on with this one only by a proof. */
     private boolean hasRival(Earlier one) {
         Landmark last = one.bookmark.landmark();
         return last.isKnown()
                 && earlier.subList(earlier.indexOf(one) + 1, earlier.size()).stream()
-                        .anyMatch(later -> later.isOurs
-                                && later.isOpen()
-                                && !later.isOpening()
-                                && later.logonNumber == 1
+                        .anyMatch(later -> later.logonNumber != 0
+                                && later.logonNumber <= last.number()
                                 && !later.bookmark.landmark().equals(last)
                                 && !one.continues.contains(later.connection));
     }
@@ -176,10 +177,9 @@ final class Forerunners {
         takeUp(each -> each.bookmark.landmark().equals(report));
     }
 
-    /** Whether the counterparty may have sent reports of which this node knows none, as before an upgrade and at another node. */
-    boolean isBlind() {
-        return basis == null
-                || !(basis.bookmark.landmark().isKnown() || (basis.connection == Earlier.FROM_FILE && basis.isOpen()));
+    /** Whether the shards will open a gap for the connection that the Logon seems to go on from, unless another copy stood in for it. */
+    boolean isBasisLeftToShards() {
+        return basis != null && basis.isOpen() && isLeftToShards.test(basis.connection);
     }
 
     boolean isProved() {
@@ -188,15 +188,18 @@ final class Forerunners {
 
     /**
      * The numbering is a new one. Returns whether it is for this node to tell of a loss. A connection at another node may
-     * be a second copy, which only the shards can see go on, so then they judge.
+     * still be alive, which only the shards can see, so then they judge.
      */
     boolean takeLoss() {
         if (basis != null && basis.isOpen() && continued.contains(basis.connection)) {
             return true;
         }
         List<Earlier> lost = isProved ? List.of() : openAndOurs();
+        if (lost.stream().allMatch(each -> isLeftToShards.test(each.connection))) {
+            return false;
+        }
         takeUp(lost::contains);
-        return !lost.isEmpty();
+        return true;
     }
 
     /** Those that are open and not accounted for, if all of them are ours. */

@@ -39,9 +39,6 @@ final class Handshake {
     /** Whether a message that is too long came after those. */
     boolean endsTooLong;
 
-    /** It says whether the node knows of no report, which the shards must hear before any is resent. */
-    private final SessionBookmark start;
-
     private final Reporter reporter;
     private final Scheduler scheduler;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
@@ -52,8 +49,7 @@ final class Handshake {
     private long toldNs;
     private long heldCharacters;
 
-    Handshake(FixConnection from, Runnable proceed, boolean isBlind, Reporter reporter, Scheduler scheduler) {
-        start = isBlind ? Bookmark.NEW.toJournaled(1, 0) : SessionBookmark.START;
+    Handshake(FixConnection from, Runnable proceed, Reporter reporter, Scheduler scheduler) {
         this.scheduler = scheduler;
         cameNs = scheduler.monotonicNs();
         this.from = from;
@@ -126,7 +122,7 @@ final class Handshake {
                 connection,
                 ++serial,
                 state,
-                start,
+                SessionBookmark.START,
                 List.of(),
                 scheduler.monotonicNs(),
                 cameNs,

@@ -43,6 +43,9 @@ final class Link {
     /** A little longer than from one probe to the next, since the answer to each is reported anyway. */
     private static final long REPORT_AFTER_NS = Duration.ofMillis(1100).toNanos();
 
+    /** A counterparty that reads nothing is disconnected without its Logout after this. */
+    private static final Duration LAST_WRITE_PATIENCE = Duration.ofSeconds(1);
+
     private static final int MOST_UNANSWERED = 64;
 
     /** What all of a session's connections at this node share. */
@@ -72,11 +75,13 @@ final class Link {
     private Resends resends = new Resends();
     private int latestLogon;
 
-    /** The lowest number of a report or of its Logon, or zero unless it is {@linkplain Forerunners#isBlind blind}. */
-    private int firstShown;
+    /** What to send the counterparty. Its owner does that, outside its lock. */
+    final Queue<Runnable> replies = new ConcurrentLinkedQueue<>();
 
-    /** When that report was first sent, or zero. */
-    private long firstSentNs;
+    private final FirstReportGate firstReport = new FirstReportGate();
+
+    /** A Logout for a number that was too low is on its way. */
+    private boolean isEnding;
 
     private long passedNs;
     private long wholeNs;
@@ -97,13 +102,17 @@ final class Link {
         sender = parts.config.senderCompId();
         FixEnvelope logon = handshake.held.getFirst();
         boolean reset = logon.flag(ResetSeqNumFlag.FIELD);
-        forerunners = new Forerunners(earlier, logon.number(), reset);
+        forerunners = new Forerunners(
+                earlier,
+                logon.number(),
+                reset,
+                id -> parts.reporter.hasOtherCopy() && handshake.copies().isKnownEverywhere(id));
         early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message, from.clearance())));
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
-        numbering = new Numbering(forerunners.start(), parts.unreadable, new Findings());
+        numbering =
+                new Numbering(forerunners.start(), parts.config.isKnownToResend(), parts.unreadable, new Findings());
         latestLogon = logon.number();
-        firstShown = forerunners.isBlind() ? latestLogon : 0;
         numbering.onLogon(logon.number(), reset, false);
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
@@ -129,8 +138,10 @@ final class Link {
         numbering.onAdmin(number);
     }
 
-    /** Returns false if the connection must end. */
-    boolean take(FixEnvelope message) {
+    void take(FixEnvelope message) {
+        if (isEnding) {
+            return;
+        }
         pulse.onMessage(nowNs());
         boolean isResent = isResent(message);
         if (message.type().equals(MsgType.LOGON) && !isResent) {
@@ -140,18 +151,36 @@ final class Link {
             latestLogon = message.number();
             numbering.onLogon(message.number(), message.flag(ResetSeqNumFlag.FIELD), true);
             from.pass(message.text());
-            return true;
+        } else if (message.type().equals(MsgType.SEQUENCE_RESET) && !message.flag(GapFillFlag.FIELD)) {
+            if (!numbering.onReset(message.number(), Math.max(1, message.number(NewSeqNo.FIELD)))) {
+                rejectLowering(message);
+            }
+        } else {
+            int expected = numbering.next();
+            boolean isTooLow = numbering.has(message.number()) && !isResent;
+            takeNumbered(message, isResent);
+            if (isTooLow) {
+                endForLowNumber(expected, message.number());
+            }
         }
-        if (message.type().equals(MsgType.SEQUENCE_RESET) && !message.flag(GapFillFlag.FIELD)) {
-            numbering.onReset(message.number(), Math.max(1, message.number(NewSeqNo.FIELD)));
-            return true;
-        }
-        boolean reused = numbering.has(message.number()) && !isResent;
-        takeNumbered(message, isResent);
-        if (reused) {
-            LOG.warn("{} used number {} again, so it must log on again", sender, message.number());
-        }
-        return !reused;
+    }
+
+    private void rejectLowering(FixEnvelope reset) {
+        String reason = "NewSeqNo %s would lower the sequence number, which is %d"
+                .formatted(reset.number(NewSeqNo.FIELD), numbering.next());
+        LOG.warn("{} sent a SequenceReset that is rejected: {}", sender, reason);
+        replies.add(() -> parts.engine.rejectValue(reset, NewSeqNo.FIELD, reason));
+    }
+
+    /** The Logout is not confirmed by a Logout of the counterparty's, so the connection counts as dropped. */
+    private void endForLowNumber(int expected, int received) {
+        LOG.warn("{} used number {} again, so it must log on again", sender, received);
+        isEnding = true;
+        replies.add(() -> {
+            parts.engine.logOut("MsgSeqNum too low, expecting %d but received %d".formatted(expected, received));
+            from.closeOnceWritten();
+            parts.scheduler.after(LAST_WRITE_PATIENCE, from::close);
+        });
     }
 
     private void takeNumbered(FixEnvelope message, boolean isResent) {
@@ -160,15 +189,18 @@ final class Link {
             if (isResent && mark.isKnown()) {
                 forerunners.onResent(mark);
             }
-            if (mark.isKnown() && mark.number() < firstShown) {
-                firstShown = mark.number();
-                firstSentNs = message.firstSentNs();
+            if (mark.isKnown() && reported.bookmark().fingerprint() == 0) {
+                firstReport.close(nowNs());
             }
             if (numbering.onApplication(mark)) {
                 early.add(message);
             }
         } else if (message.type().equals(MsgType.SEQUENCE_RESET)) {
+            boolean lowers = message.number() == numbering.next() && message.number(NewSeqNo.FIELD) <= message.number();
             numbering.onGapFill(message.number(), message.number(NewSeqNo.FIELD));
+            if (lowers) {
+                rejectLowering(message);
+            }
         } else {
             numbering.onAdmin(message.number());
             if (isResent) {
@@ -208,8 +240,13 @@ final class Link {
             due = Optional.of(new Request(latestLogon, latestLogon));
         }
         due.ifPresent(numbering::onAsked);
-        early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE, firstMissing());
-        if (!unanswered.isEmpty() && isCaughtUp(nowNs)) {
+        if (firstReport.needsBookmark() && numbering.bookmark().landmark().isKnown()) {
+            report(reported.state());
+            firstReport.onBookmarkSent(told);
+        }
+        int heldFrom = isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE;
+        early.releaseBefore(firstReport.isClosed(nowNs) ? 0 : heldFrom, firstMissing());
+        if (!unanswered.isEmpty() && !isEnding && isCaughtUp(nowNs)) {
             prove(nowNs);
             unanswered.forEach(this::answer);
             unanswered.clear();
@@ -309,14 +346,11 @@ final class Link {
     }
 
     private Status status(long serial, State state) {
-        Bookmark bookmark = bookmark();
         return new Status(
                 connection,
                 serial,
                 state,
-                firstShown < bookmark.firstMissing()
-                        ? bookmark.toJournaled(firstShown, firstSentNs)
-                        : bookmark.toJournaled(bookmark.firstMissing(), 0),
+                bookmark().toJournaled(),
                 forerunners.continued(),
                 nowNs(),
                 pulse.heardNs(),
@@ -351,7 +385,7 @@ final class Link {
     }
 
     private boolean isCaughtUp(long nowNs) {
-        return !isAwaitingResend(nowNs) && !numbering.hasGap();
+        return !isAwaitingResend(nowNs) && !numbering.hasGap() && !firstReport.holdsReports();
     }
 
     Duration silentFor() {
@@ -405,6 +439,14 @@ final class Link {
         }
 
         @Override
+        public void onUnprovenLogon(int number, String cause) {
+            if (!forerunners.isBasisLeftToShards()) {
+                onLoss(number, cause);
+                forerunners.onSameNumbering();
+            }
+        }
+
+        @Override
         public void onLoss(int number, String cause) {
             String text = "fills from " + sender + " may be lost: " + cause;
             LOG.error("{}", text);
@@ -413,7 +455,7 @@ final class Link {
             // A counterparty that keeps resetting raises one doubt an hour.
             String suffix =
                     "-" + Times.toInstant(parts.scheduler.wallNs()).truncatedTo(ChronoUnit.HOURS) + "-" + number;
-            String name = Reporter.nameOf(parts.config);
+            String name = parts.config.name();
             String prefix = name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH - suffix.length()));
             parts.pipeline.add(new Pipeline.OpenGap(prefix + suffix, text));
         }

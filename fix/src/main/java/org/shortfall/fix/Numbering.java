@@ -10,11 +10,15 @@ import org.shortfall.model.SessionBookmark;
  * Which of the counterparty's messages have arrived, and which to ask for. It has no threads or clock.
  *
  * <p>A Logon's number can't show that the numbering is the old one: a new day may have passed it already. So after each
- * Logon the last report is asked for again. If anything else comes in its place, everything is asked for.
+ * Logon the last report is asked for again. If anything else comes in its place, everything is asked for. If no report comes at
+ * all, nothing is proved, and whatever the counterparty skipped or may have discarded is a loss.
  */
 final class Numbering {
     /** The most that CME resends at one request. */
     static final int MOST_IN_REQUEST = 2500;
+
+    private static final String UNPROVEN_LOGON =
+            "it came back after a connection with no Logout, and resent no report to show that its numbering is the same";
 
     interface Listener {
         /** The Logon went on with the numbering of the bookmark, as far as can be told. */
@@ -25,7 +29,10 @@ final class Numbering {
         /** As {@link #onLoss}, but only if an earlier connection did not log out and no other copy went on past it. */
         void onEarlierLoss(int number, String cause);
 
-        /** Whether a resent report has shown the numbering to be that of some earlier connection, as of a second copy. */
+        /** The last connection did not log out, and nothing shows that the Logon went on with its numbering. */
+        void onUnprovenLogon(int number, String cause);
+
+        /** Whether a resent report has shown the numbering to be that of some earlier connection. */
         boolean isKnownNumbering();
 
         /**
@@ -52,9 +59,19 @@ final class Numbering {
     private final NumberSet unconfirmed = new NumberSet();
 
     private final Unreadable unreadable;
+
+    /** Whether the session declares that the counterparty resends reports. Its GapFill is then believed even with no report to check it by. */
+    private final boolean resends;
+
     private int next;
     private boolean loggedOut;
-    private boolean resendsReports;
+
+    /** Whether the connection before the Logon ended with no Logout. */
+    private boolean followsDrop;
+
+    /** The number of a SequenceReset that was rejected. Counterparties differ on whether it uses that number up. */
+    private int rejectedReset;
+
     private Request asked = new Request(0, 0);
 
     /** Whether it has yet to be said if the Logon went on with the bookmark's numbering. */
@@ -68,12 +85,6 @@ final class Numbering {
 
     private Landmark latest;
     private Recovery recovery = new Recovery();
-
-    /** The first number that was skipped before the counterparty had any report by which to show that it resends them, or 0. */
-    private int unprovenSkip;
-
-    /** How many were skipped so on this connection. */
-    private int unprovenCount;
 
     /** What has been learnt since nothing was last owed. */
     private static final class Recovery {
@@ -92,15 +103,14 @@ final class Numbering {
         int firstUnshown = Integer.MAX_VALUE;
     }
 
-    Numbering(Bookmark start, Unreadable unreadable, Listener listener) {
+    Numbering(Bookmark start, boolean resends, Unreadable unreadable, Listener listener) {
+        this.resends = resends;
         this.unreadable = unreadable;
         this.listener = listener;
         next = start.next();
         loggedOut = start.loggedOut();
         landmark = start.landmark();
         latest = landmark;
-        resendsReports = start.resendsReports();
-        unprovenSkip = start.unprovenSkip();
         missing.add(start.firstMissing(), next);
         for (int i = 0; i + 1 < start.dropped().size(); i += 2) {
             dropped.add(start.dropped().get(i), start.dropped().get(i + 1));
@@ -118,10 +128,7 @@ final class Numbering {
                 isFirstReportNew && !isUndecided ? latest : landmark,
                 loggedOut,
                 dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
-                false,
-                resendsReports,
-                // The connection may end before its recovery is judged.
-                unprovenSkip == 0 && !resendsReports && recovery.skipped > 0 ? recovery.firstSkipped : unprovenSkip);
+                false);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
@@ -133,6 +140,7 @@ final class Numbering {
             leaveOutTooLong();
             recovery.landmarkFound = false;
             isUndecided |= !connected;
+            followsDrop = connected ? followsDrop : !loggedOut;
         }
         missing.add(next, number);
         firstUndecided = connected ? firstUndecided : missing.first();
@@ -147,7 +155,15 @@ final class Numbering {
             unconfirmed.clear();
             conclude();
         }
+        if (isUndecided && followsDrop && !resends && !recovery.landmarkFound && !recovery.reportResent) {
+            decideOnUnproven(next, UNPROVEN_LOGON);
+        }
         decideOnSame();
+    }
+
+    private void decideOnUnproven(int number, String cause) {
+        isUndecided = false;
+        listener.onUnprovenLogon(number, cause);
     }
 
     /** Whether the check of the numbering has had no answer that shows it to be the same. */
@@ -168,6 +184,7 @@ final class Numbering {
 
     /** An operator has dealt with whatever is missing before this number. It is still booked if it comes. */
     void writeOff(int before) {
+        followsDrop = false;
         missing.remove(1, before);
         dropped.remove(1, before);
         unconfirmed.remove(1, before);
@@ -205,8 +222,6 @@ final class Numbering {
             recovery.reportResent = true;
             recovery.firstResent = Math.min(recovery.firstResent, number);
         }
-        resendsReports |= recovery.reportResent;
-        unprovenSkip = resendsReports ? 0 : unprovenSkip;
         // No report had come in the old numbering, so one under a number that it had used is of another.
         if (message.isKnown()
                 && !landmark.isKnown()
@@ -275,8 +290,11 @@ final class Numbering {
         }
     }
 
-    /** A SequenceReset that is not a GapFill. It vouches for nothing that it passes over. */
-    void onReset(int number, int to) {
+    /**
+     * A SequenceReset that is not a GapFill. It vouches for nothing that it passes over. Returns false if it must be rejected,
+     * because it only tries to lower the number.
+     */
+    boolean onReset(int number, int to) {
         if (number > next && to <= number) {
             advanceTo(number);
             restart(to, true, listener::onLoss);
@@ -285,9 +303,13 @@ final class Numbering {
                 next++;
             }
             skip(1, to, true);
-        } else {
+        } else if (hasGap()) {
             restart(to, true, listener::onLoss);
+        } else {
+            rejectedReset = number;
+            return false;
         }
+        return true;
     }
 
     /** The counterparty's Logout is about to be confirmed. */
@@ -348,10 +370,14 @@ final class Numbering {
         latest = new Landmark(first, 0);
         conclude();
         next = first;
+        rejectedReset = 0;
         listener.onNewNumbering();
     }
 
     private void advanceTo(int number) {
+        if (next == rejectedReset && number > next) {
+            next++;
+        }
         missing.add(next, number);
         dropped.add(next, number);
         next = Math.max(next, number);
@@ -428,14 +454,15 @@ final class Numbering {
     }
 
     /**
-     * A GapFill over an absence is believed unless the counterparty has shown that it skips reports too. If it
-     * has never resent one, its next report is asked for again to find out.
+     * A GapFill over an absence is believed if the counterparty has resent some report. With none to resend, it is believed only
+     * if the session declares that reports are resent.
      */
     private void conclude() {
         if (!unconfirmed.isEmpty()) {
             return;
         }
-        if (!recovery.landmarkGone || (missing.isEmpty() && !recovery.reportResent)) {
+        boolean isProved = !recovery.landmarkGone && (resends || recovery.landmarkFound || recovery.reportResent);
+        if (isProved) {
             decideOnSame();
         }
         // One that is gone stays until that has been judged, or a connection that ends first would take the finding
@@ -444,21 +471,9 @@ final class Numbering {
         if (!missing.isEmpty()) {
             return;
         }
-        if (!recovery.landmarkGone && !resendsReports && recovery.skipped > 0) {
-            unprovenCount += recovery.skipped;
-            unprovenSkip = unprovenSkip == 0 ? recovery.firstSkipped : unprovenSkip;
-        } else if (recovery.landmarkGone && !recovery.reportResent && recovery.skipped > 0) {
-            resendsReports = false;
-            listener.onLoss(
-                    recovery.firstSkipped,
-                    "it resends no reports, and skipped %s, from %d"
-                            .formatted(messages(recovery.skipped), recovery.firstSkipped));
-        } else if (recovery.landmarkGone && !recovery.reportResent && unprovenSkip != 0) {
-            listener.onLoss(
-                    unprovenSkip,
-                    "it resends no reports, and skipped %s, from %d"
-                            .formatted(unprovenCount == 0 ? "messages" : messages(unprovenCount), unprovenSkip));
-        } else if (recovery.landmarkGone && recovery.reportResent) {
+        if (!isProved && !recovery.reportResent) {
+            judgeUnproven();
+        } else if (!isProved) {
             isUndecided = false;
             listener.onNewNumbering();
             listener.onEarlierLoss(
@@ -479,12 +494,24 @@ final class Numbering {
                                 .formatted(recovery.firstResent));
             }
         }
-        unprovenSkip = recovery.landmarkGone ? 0 : unprovenSkip;
         recovery = new Recovery();
         dropped.clear();
         unreadable.onCaughtUp(landmark.number());
-        if (unprovenSkip != 0 && landmark.isKnown()) {
-            unconfirmed.add(landmark.number(), landmark.number() + 1);
+    }
+
+    private void judgeUnproven() {
+        boolean isAfterDrop = isUndecided && followsDrop;
+        if (recovery.skipped > 0) {
+            String cause = "it resends no reports, and skipped %s, from %d"
+                    .formatted(messages(recovery.skipped), recovery.firstSkipped);
+            if (isAfterDrop) {
+                decideOnUnproven(recovery.firstSkipped, cause);
+            } else {
+                listener.onLoss(recovery.firstSkipped, cause);
+            }
+        } else if (isAfterDrop) {
+            decideOnUnproven(next, UNPROVEN_LOGON);
         }
+        decideOnSame();
     }
 }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.model.Limits;
 
 /** Tells every shard how one session's connections stand at this node, and asks how far the session has come anywhere. */
 final class Reporter implements AutoCloseable {
@@ -15,20 +14,20 @@ final class Reporter implements AutoCloseable {
 
     private final CopyFinder finder;
     private final List<ShardLine> lines;
+    private final boolean hasOtherCopy;
 
     Reporter(FixSession config, String node, Shards shards, Scheduler scheduler) {
         finder = new CopyFinder(config, shards, scheduler);
-        String name = nameOf(config);
+        String name = config.name();
+        hasOtherCopy = shards.client().cluster().fixSessions().stream().anyMatch(config::isCopiedBy);
         lines = IntStream.rangeClosed(1, shards.client().cluster().shardCount())
                 .mapToObj(shard -> new ShardLine(config.source(), name, node, shard, shards, scheduler))
                 .toList();
     }
 
-    /** An operator types it to dismiss the session's gap. */
-    static String nameOf(FixSession session) {
-        String name = session.senderCompId()
-                + (session.targetCompId().equals(FixSession.DEFAULT_TARGET) ? "" : ":" + session.targetCompId());
-        return name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
+    /** Whether the source has another copy. Only the shards can see if that one has stood in for this session. */
+    boolean hasOtherCopy() {
+        return hasOtherCopy;
     }
 
     /** Completes when the first shard has a status, and when the last has. Neither ever fails. */

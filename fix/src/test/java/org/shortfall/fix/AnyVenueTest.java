@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.VenueRun.Conduct;
@@ -58,13 +59,22 @@ class AnyVenueTest {
         assertThat(unflaggedAccounts(Conduct.WELL_BEHAVED, ModelSpreads::new)).isGreaterThanOrEqualTo(2L * SEEDS);
     }
 
+    @Test
+    void twoWellBehavedCopiesEndWithExactFiguresAndNoGap() {
+        assertThat(unflaggedAccounts(Conduct.WELL_BEHAVED, ModelTrades::new, 2)).isGreaterThanOrEqualTo(3L * SEEDS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNRULY", "RECKLESS"})
+    void twoCopiesThatMisbehaveLeaveEveryAccountExactOrFlagged(Conduct conduct) {
+        assertThat(unflaggedAccounts(conduct, ModelTrades::new, 2)).isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
+    }
+
     /** A store that was lost as a new numbering was resent; a reset before any report was saved, and a store that was lost during an absence. */
     @ParameterizedTest
     @ValueSource(longs = {671, 2803, 5544, 8134, 6788, 7831})
     void seedsThatOnceLostAFillWithNoFlag(long seed) {
-        try (VenueRun run = new VenueRun(seed, Conduct.RECKLESS)) {
-            assertThat(run.play()).isZero();
-        }
+        play(seed, Conduct.RECKLESS);
     }
 
     @Test
@@ -93,11 +103,9 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks just like a reconnection that missed nothing",
-            withExceptions = AssertionError.class)
     void aNewNumberingThatLogsOnWithTheOldNextNumberAndResendsNothingIsALoss() {
         play(120733, Conduct.RECKLESS);
+        play(110000, Conduct.RECKLESS);
     }
 
     @Test
@@ -106,9 +114,6 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A numbering's first report is in no bookmark for up to a second",
-            withExceptions = AssertionError.class)
     void aStoreThatIsLostAsTheNodeDiesJustAfterTheFirstReportIsALoss() {
         play(120845, Conduct.RECKLESS);
     }
@@ -133,16 +138,22 @@ class AnyVenueTest {
     }
 
     private static long unflaggedAccounts(Conduct conduct, BiFunction<Timeline, List<String>, VenueTrades> model) {
+        return unflaggedAccounts(conduct, model, 1);
+    }
+
+    private static long unflaggedAccounts(
+            Conduct conduct, BiFunction<Timeline, List<String>, VenueTrades> model, int copies) {
         Map<Long, String> failures = new TreeMap<>();
         AtomicLong unflagged = new AtomicLong();
         LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
-            try (VenueRun run = new VenueRun(seed, conduct, model)) {
+            try (VenueRun run = new VenueRun(seed, conduct, model, copies)) {
                 unflagged.addAndGet(run.play());
             } catch (AssertionError | RuntimeException e) {
                 failures.put(seed, e.toString().replaceAll("\\s+", " "));
             }
         });
-        failures.forEach((seed, failure) -> System.out.printf("%s seed %d: %s%n", conduct, seed, failure));
+        failures.forEach(
+                (seed, failure) -> System.out.printf("%s, %d copies, seed %d: %s%n", conduct, copies, seed, failure));
         assertThat(failures.keySet()).as("the seeds that failed").isEmpty();
         return unflagged.get();
     }

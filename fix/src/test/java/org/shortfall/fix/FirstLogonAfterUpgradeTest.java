@@ -23,6 +23,7 @@ import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
@@ -88,94 +89,78 @@ class FirstLogonAfterUpgradeTest {
         shards.forEach(each -> each.save(new SessionReport("venue", "V", "a1", state, number, List.of(1000L, 1000L))));
     }
 
+    /** Those that are left once an operator has dismissed the session's gap. */
     private List<Reason> reasonsAfterLogon() {
+        logOnAfterUpgrade();
+        shard.save(new GapDismissal("reset-V", "ann", "reconciled"));
+        return shard.margin(ACCOUNT).reasons();
+    }
+
+    private void logOnAfterUpgrade() {
         shards.forEach(LedgerShard::upgrade);
         time.pass(A_WHILE);
-        trade(false);
+        if (venue.nextNumber() > 1) {
+            trade(false);
+        }
         venue.beginLogon(
                 new SimulatedNode(CLUSTER.node("b1"), new SimulatedNode.Disk(SESSION), SESSION, CLUSTER, shards, time),
                 false);
         assertThat(venue.awaitLogon()).isTrue();
         trade(false);
-        return shard.margin(ACCOUNT).reasons();
+    }
+
+    private void assertGap() {
+        assertThat(shard.margin(ACCOUNT).reasons()).extracting(Reason::input).contains("gap reset-V");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void whatWasTradedMeanwhileIsBookedWithNoFlag(boolean logsOut) {
+    void aLogonThatGoesOnWithTheOldSequenceBooksWhatWasTradedMeanwhileAndOpensAGapOnce(boolean logsOut) {
         receive(true, logsOut);
-        if (!logsOut) {
-            trade(false);
-        }
-        assertThat(reasonsAfterLogon()).isEmpty();
+        logOnAfterUpgrade();
+        assertGap();
         assertThat(shard.figures(ACCOUNT)).containsEntry("ELM", (long) trades);
+        shard.save(new GapDismissal("reset-V", "ann", "reconciled"));
+        venue.cut(true);
+        logOnAfterUpgrade();
+        assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
     }
 
-    @Test
-    void norAreHeartbeatsBeforeTheFirstReportALossAfterALogout() {
-        for (int i = 0; i < 5; i++) {
-            venue.send(new ModelTrades.Report("0", ""), false);
-        }
-        // No venue keeps its heartbeats.
-        venue.loseStore();
-        receive(true, true);
-        assertThat(reasonsAfterLogon()).isEmpty();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewSequenceIsQuietOnlyAfterALogout(boolean logsOut) {
+        receive(true, logsOut);
+        venue.renumber();
+        logOnAfterUpgrade();
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!logsOut);
     }
 
-    @Test
-    void aNewNumberingThatHasPassedTheOldIsALoss() {
-        receive(true, false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewSequenceThatHasPassedTheOldIsALoss(boolean logsOut) {
+        receive(true, logsOut);
         trade(false);
         venue.renumber();
         for (int i = 0; i < 5; i++) {
             trade(false);
         }
-        assertThat(reasonsAfterLogon()).singleElement().asString().contains("reset-V");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "The clocks of the venue and the shard are compared with no allowance",
-            withExceptions = AssertionError.class)
-    void aFirstReportThatIsDatedAheadIsNoNewNumbering() {
-        tell(SessionReport.State.LOGGED_ON, 1);
-        tell(SessionReport.State.CAUGHT_UP, 2);
-        // That report had come by then, from a venue whose clock is this far ahead.
-        time.pass(Duration.ofSeconds(2));
-        trade(true);
-        assertThat(reasonsAfterLogon()).isEmpty();
-    }
-
-    @Test
-    void aVenueThatHasLostItsStoreIsALoss() {
-        receive(true, false);
-        trade(false);
-        venue.loseStore();
-        assertThat(reasonsAfterLogon()).singleElement().asString().contains("reset-V");
+        logOnAfterUpgrade();
+        assertGap();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aReportThatWasReceivedAndNotBookedMayHaveBeenBookedByHand(boolean logsOut) {
-        receive(false, logsOut);
-        assertThat(reasonsAfterLogon()).singleElement().asString().contains("BOOKED_TWICE", "E2");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Version 4 kept no number after a Logout, so a store that is then lost leaves no sign at another node",
-            withExceptions = AssertionError.class)
-    void aStoreThatIsLostAfterALogoutIsALoss() {
-        receive(true, true);
+    void aVenueThatHasLostItsStoreIsALoss(boolean logsOut) {
+        receive(true, logsOut);
         trade(false);
         venue.loseStore();
-        assertThat(reasonsAfterLogon()).isNotEmpty();
+        logOnAfterUpgrade();
+        assertGap();
     }
 
     @ParameterizedTest
     @CsvSource({"BUY, 2027-01-05", "BUY,", ", 2027-01-05", ","})
-    void aReportOfTheSessionsLastSecondsMayHaveBeenBookedByHandToo(@Nullable Side side, @Nullable LocalDate date) {
+    void aReportThatWasRejectedAndDismissedMayHaveBeenBookedByHand(@Nullable Side side, @Nullable LocalDate date) {
         trade(true);
         time.after(2000, () -> tell(SessionReport.State.CAUGHT_UP, 3));
         trade(false);

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
@@ -89,6 +91,30 @@ class GapTest {
             assertBooked(name, 2, 1);
             assertThat(cluster.margin(name).incomplete()).isTrue();
         }
+    }
+
+    @Test
+    void aNumberThatIsTooLowGetsALogoutThatSaysSo() throws Exception {
+        try (RawVenue venue = logOn("RESET")) {
+            venue.awaitSaved(2);
+            venue.send(2, "8", fill("RESET", "1"));
+            assertThat(venue.await("5")).contains("|58=MsgSeqNum too low, expecting 3 but received 2|");
+            cluster.awaitState("RESET", State.DROPPED);
+        }
+        FixCluster.await(() -> cluster.margin("RESET").equity().intValueExact() == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"36=2|, 3", "36=2|, 4", "123=Y|36=2|, 4"})
+    void aSequenceResetDownwardsIsRejectedAndTheSessionGoesOn(String reset, int next) throws Exception {
+        try (RawVenue venue = logOn("RESET")) {
+            venue.awaitSaved(2);
+            venue.send(3, "4", reset);
+            assertThat(venue.await("3")).contains("|45=3|", "|371=36|", "|373=5|");
+            venue.send(next, "8", fill("RESET", "1"));
+            venue.awaitSaved(next + 1);
+        }
+        assertBooked("RESET", 1, 0);
     }
 
     @Test

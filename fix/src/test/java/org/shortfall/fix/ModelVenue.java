@@ -16,12 +16,13 @@ final class ModelVenue {
     /** The BusinessMessageRejects that it has had. */
     final List<String> rejects = new ArrayList<>();
 
+    final FixSession session;
     private final Timeline time;
-    private final FixSession session;
     private final Map<Integer, Kept> kept = new HashMap<>();
     private final boolean keepsReports;
     private int next = 1;
     private @Nullable SimulatedSocket socket;
+    private boolean ignoresResendRequests;
     private boolean isAccepted;
     private boolean hasTriedLogon;
     private boolean isLoggedOut = true;
@@ -37,8 +38,12 @@ final class ModelVenue {
         return hasTriedLogon && next >= number;
     }
 
-    boolean keepsReports() {
-        return keepsReports;
+    int nextNumber() {
+        return next;
+    }
+
+    void ignoreResendRequests() {
+        ignoresResendRequests = true;
     }
 
     boolean isLoggedOn() {
@@ -137,7 +142,7 @@ final class ModelVenue {
     }
 
     private void resend(int first, int last) {
-        for (int number = first; number <= last; ) {
+        for (int number = first; number <= last && !ignoresResendRequests; ) {
             Kept again = kept.get(number);
             int from = number++;
             if (again != null) {

@@ -26,10 +26,11 @@ class NumberingTest {
     private Unreadable unreadable = new Unreadable();
     private long reports;
     private boolean indistinct;
+    private boolean resends = true;
     private Numbering numbering = startAt(Bookmark.NEW);
 
     private Numbering startAt(Bookmark bookmark) {
-        return new Numbering(bookmark, unreadable, new Numbering.Listener() {
+        return new Numbering(bookmark, resends, unreadable, new Numbering.Listener() {
             @Override
             public void onSameNumbering() {}
 
@@ -38,6 +39,11 @@ class NumberingTest {
 
             @Override
             public void onEarlierLoss(int number, String cause) {
+                losses.add(cause);
+            }
+
+            @Override
+            public void onUnprovenLogon(int number, String cause) {
                 losses.add(cause);
             }
 
@@ -278,13 +284,12 @@ class NumberingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aGapFillBeforeAnyReportIsJudgedByTheNextReport(boolean keepsReports) {
+    void aGapFillBeforeAnyReportIsBelievedOnlyIfTheSessionDeclaresResends(boolean keepsReports) {
+        resends = keepsReports;
+        numbering = startAt(Bookmark.NEW);
         logOn();
         make(!keepsReports);
         logOn();
-        resend(100, keepsReports);
-        assertThat(losses).isEmpty();
-        deliver(make(true));
         resend(100, keepsReports);
         assertThat(losses)
                 .isEqualTo(keepsReports ? List.of() : List.of("it resends no reports, and skipped 1 message, from 2"));

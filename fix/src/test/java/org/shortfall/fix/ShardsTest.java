@@ -16,8 +16,10 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Answer;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
+import org.shortfall.node.Node;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Query;
 
@@ -30,17 +32,50 @@ class ShardsTest {
         try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION), 2);
                 ShardSender gone = new ShardSender(ClientOptions.ofNode(
                         cluster.folder, cluster.folder.config().node("b2")))) {
-            String account = IntStream.range(0, 99)
-                    .mapToObj(number -> "A" + number)
-                    .filter(name -> cluster.folder.config().shardOf(name) == 1)
-                    .findFirst()
-                    .orElseThrow();
-            cluster.buyer(SESSION, account);
-            SessionProgress logon = new SessionProgress(
-                    "venue", "V", "b2", 1, 1, SessionProgress.State.LOGGED_ON, SessionBookmark.START, List.of(), null);
-            gone.send(2, new Records(1, List.of(logon))).join();
+            String account = accountOf(cluster, 1);
+            gone.send(2, new Records(1, List.of(logonAt("b2")))).join();
             FixCluster.await(() -> cluster.margin(account).incomplete());
         }
+    }
+
+    @Test
+    void aReturningShardIsStaleUntilItHasHeardOfTheLogon(@TempDir Path folder) throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION), 2);
+                ShardSender gone = new ShardSender(ClientOptions.ofNode(
+                        cluster.folder, cluster.folder.config().node("b1")))) {
+            String account = accountOf(cluster, 2);
+            List<String> returning = List.of("a2", "b2", "c2");
+            returning.forEach(name -> cluster.nodes.remove(name).close());
+            gone.send(1, new Records(1, List.of(logonAt("b1")))).join();
+            returning.forEach(name -> cluster.nodes.put(name, Node.start(cluster.folder, name)));
+            cluster.moveGateway("b2");
+            FixCluster.await(() -> {
+                Answer answer = cluster.client
+                        .read(account, Consistency.STALE_OK)
+                        .join()
+                        .value()
+                        .orElseThrow();
+                assertThat(answer.stale() || answer.margin().incomplete())
+                        .as("stale or flagged")
+                        .isTrue();
+                return !answer.stale();
+            });
+        }
+    }
+
+    private static String accountOf(FixCluster cluster, int shard) {
+        String account = IntStream.range(0, 99)
+                .mapToObj(number -> "A" + number)
+                .filter(name -> cluster.folder.config().shardOf(name) == shard)
+                .findFirst()
+                .orElseThrow();
+        cluster.buyer(SESSION, account);
+        return account;
+    }
+
+    private static SessionProgress logonAt(String node) {
+        return new SessionProgress(
+                "venue", "V", node, 1, 1, SessionProgress.State.LOGGED_ON, SessionBookmark.START, List.of(), null);
     }
 
     @Test

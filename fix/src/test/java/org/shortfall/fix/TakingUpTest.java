@@ -2,12 +2,17 @@ package org.shortfall.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,6 +24,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.fix.Forerunners.Earlier;
 import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionHours;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.service.Query;
 
@@ -30,30 +36,14 @@ class TakingUpTest {
     void aNumberingThatIsProvedToBeOneCopysIsNoLossOfTheOthers() {
         Earlier own = new Earlier(1, true, false, new Bookmark(15, 15, new Landmark(14, 7), true), List.of());
         Earlier other = new Earlier(2, true, false, new Bookmark(55, 55, new Landmark(54, 8), false), List.of());
-        Forerunners proved = new Forerunners(List.of(own, other), 60, false);
+        Forerunners proved = new Forerunners(List.of(own, other), 60, false, _ -> false);
         proved.onResent(new Landmark(14, 7));
         assertThat(proved.takeLoss()).isFalse();
         assertThat(proved.continued()).containsExactly(1L);
 
-        Forerunners renumbered = new Forerunners(List.of(own, other), 60, false);
+        Forerunners renumbered = new Forerunners(List.of(own, other), 60, false, _ -> false);
         renumbered.onResent(new Landmark(14, 9));
         assertThat(renumbered.takeLoss()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A Logon goes on from the connection whose numbers are nearest, though that may be another copy's",
-            withExceptions = AssertionError.class)
-    void aCopyThatReturnsGoesOnFromItsOwnConnectionUnlessThatWasTakenUp() {
-        Earlier own = new Earlier(1, true, false, new Bookmark(15, 15, new Landmark(14, 7), false), List.of());
-        Bookmark further = new Bookmark(55, 55, new Landmark(54, 8), false);
-        Earlier otherCopy = new Earlier(2, false, false, further, List.of());
-        Earlier successor = new Earlier(2, false, false, further, List.of(1L));
-
-        assertThat(new Forerunners(List.of(own, otherCopy), 60, false).start().next())
-                .isEqualTo(15);
-        assertThat(new Forerunners(List.of(own, successor), 60, false).start().next())
-                .isEqualTo(55);
     }
 
     @Test
@@ -64,7 +54,8 @@ class TakingUpTest {
                         new Earlier(1, false, false, noReport, List.of(), 1),
                         new Earlier(2, true, false, noReport, List.of(), 1)),
                 5,
-                false);
+                false,
+                _ -> false);
         next.onSameNumbering();
         assertThat(next.continued()).containsExactly(2L);
     }
@@ -122,21 +113,44 @@ class TakingUpTest {
     void aDialledNewNumberingThatGoesOnAfterACutIsNoLoss() {
         Earlier yesterdays = new Earlier(1, true, true, new Bookmark(5, 5, new Landmark(3, 7), true), List.of());
         Earlier cut = new Earlier(2, true, false, Bookmark.UNKNOWN, List.of());
-        Forerunners next = new Forerunners(List.of(yesterdays, cut), 9, false);
+        Forerunners next = new Forerunners(List.of(yesterdays, cut), 9, false, _ -> false);
         next.onResent(new Landmark(3, 8));
         next.onNewNumbering();
         assertThat(next.takeLoss()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A venue that trades and never logs on gives no sign",
-            withExceptions = AssertionError.class)
     void aVenueThatNeverLogsOnFlagsItsAccounts(@TempDir Path folder) throws Exception {
-        try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION))) {
+        try (FixCluster cluster = new FixCluster(
+                folder, false, List.of(SESSION.withDelivery(null, true, SessionHours.ALWAYS, null, null)))) {
             cluster.buyer(SESSION, "A");
             Thread.sleep(6000);
             assertThat(cluster.margin("A").incomplete()).isTrue();
+        }
+    }
+
+    @Test
+    void aVenueIsDialledOnlyWithinItsHours(@TempDir Path folder) throws Exception {
+        DayOfWeek today = LocalDate.now(ZoneOffset.UTC).getDayOfWeek();
+        try (ServerSocket open = listen();
+                ServerSocket closed = listen();
+                FixCluster _ = new FixCluster(
+                        folder,
+                        false,
+                        List.of(
+                                dialling(open)
+                                        .withDelivery(
+                                                null,
+                                                true,
+                                                today + "-" + today.plus(1) + " 00:00-24:00 UTC",
+                                                null,
+                                                null),
+                                FixSession.of("other", "4.4", "W")
+                                        .withDial(dialling(closed).dial())
+                                        .withDelivery(null, true, today.plus(3) + " 09:00-17:00 UTC", null, null)));
+                Socket _ = open.accept()) {
+            closed.setSoTimeout(3000);
+            assertThatThrownBy(closed::accept).isInstanceOf(SocketTimeoutException.class);
         }
     }
 

@@ -43,6 +43,7 @@ import org.shortfall.model.IssueToken;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Role;
 import org.shortfall.model.SessionCopy;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.Sighting;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -544,6 +545,11 @@ public final class Ledger {
 
     public void sessionCopies(String session, Consumer<List<SessionCopy>> done) {
         applyThread.execute(() -> done.accept(state.sections.sessions.copiesOf(session)));
+    }
+
+    /** May be called from any thread. */
+    public SessionDeclarations declaredSessions() {
+        return state.sections.sessions.declared.latest();
     }
 
     public void market(Consumer<FrozenMarket> done) {

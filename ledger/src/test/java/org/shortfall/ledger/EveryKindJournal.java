@@ -58,6 +58,7 @@ import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
@@ -295,6 +296,9 @@ final class EveryKindJournal {
                         option(),
                         random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList(),
                         random.nextBoolean() ? null : 100 * ONE);
+            case SESSION_DECLARATIONS ->
+                new SessionDeclarations(List.of(new SessionDeclarations.Declaration(
+                        "drop", session(), "main", pick(List.of("always", "none")), List.of(), List.of("A*"))));
             case SESSION_PROGRESS ->
                 new SessionProgress(
                         "drop",

@@ -11,11 +11,12 @@ public final class FirmOrder {
 
     /**
      * A settled range only saves memory, so a shard that misses one loses nothing. A session's report must be new when
-     * it arrives, so it waits in no outbox.
+     * it arrives, so it waits in no outbox. Each shard has its sessions declared by its own nodes.
      */
     public static boolean isCarried(Input input) {
         return input instanceof Input.ForEveryShard
                 && !(input instanceof SettledRange
+                        || input instanceof SessionDeclarations
                         || input instanceof SessionReport
                         || input instanceof SessionProgress);
     }

@@ -161,7 +161,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         CONTRADICTED_RATES(
                 Flag.INCOMPLETE,
                 false,
-                "the European option is marked lower than the model allows: state its underlying's interest_rate and yield, correct its mark or volatility, or supply its vector");
+                "the European option is marked lower than the model allows: state its underlying's interest_rate and yield, correct its mark or volatility, or supply its vector"),
+        UNLISTED_ACCOUNT(
+                Flag.INCOMPLETE,
+                true,
+                "it traded on a FIX session that does not list it, so a gap there may not have flagged it: add it to the session's accounts");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -21,6 +21,11 @@ public enum RuleChange {
     SUPERSEDED_PRICES(V6, "A price that a later one supersedes is refused, and is no longer called a duplicate."),
 
     // FIX sessions.
+    DECLARED_SESSIONS(
+            V6,
+            "A gap flags only the accounts that its source's sessions list, and another copy can stand in for a session."),
+    FIRST_LOGON_AFTER_UPGRADE(
+            V6, "A session that last ran before version 5 has a gap unless its next Logon starts a new sequence."),
 
     // FIX reports.
 

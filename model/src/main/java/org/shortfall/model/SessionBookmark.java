@@ -3,7 +3,8 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * How far one numbering of a drop copy is saved, so that any node can go on from there.
+ * How far one numbering of a drop copy is saved, so that any node can go on from there. Only release 0.5.0 set
+ * {@code resendsReports}, {@code unprovenSkip}, {@code skippedBefore} and {@code firstSentNs}, which its journals still hold.
  *
  * @param firstMissing every message before it is saved
  * @param next one past the highest number seen

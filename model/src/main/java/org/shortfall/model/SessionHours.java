@@ -2,6 +2,7 @@ package org.shortfall.model;
 
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * When a FIX counterparty must be logged on, such as {@code Mon-Fri 09:30-16:00 America/New_York}. A range that ends no later
@@ -138,7 +140,8 @@ public final class SessionHours {
         if (days.isEmpty() || timeNs == Long.MAX_VALUE) {
             return NEVER;
         }
-        LocalDate yesterday = LocalDate.ofInstant(Times.toInstant(timeNs), zone).minusDays(1);
+        LocalDate yesterday =
+                LocalDate.ofInstant(Instant.EPOCH.plusNanos(timeNs), zone).minusDays(1);
         for (LocalDate date = yesterday; ; date = date.plusDays(1)) {
             for (Range range : holidays.getOrDefault(date, days.contains(date.getDayOfWeek()) ? ranges : List.of())) {
                 long endNs = toNs(isOvernight(range) ? date.plusDays(1) : date, range.end);
@@ -150,6 +153,6 @@ public final class SessionHours {
     }
 
     private long toNs(LocalDate date, LocalTime time) {
-        return Times.toNs(date.atTime(time).atZone(zone).toInstant());
+        return TimeUnit.SECONDS.toNanos(date.atTime(time).atZone(zone).toEpochSecond());
     }
 }

@@ -32,6 +32,7 @@ final class ClusterLinks implements AutoCloseable {
             Runnable fetchFromParent) {
         try {
             adoptTables(cluster.config(), node, replica);
+            opened.keep(new SessionDeclarer(cluster, node, replica.state()));
             if (cluster.config().shardCount() > 1) {
                 ShardSender sender = opened.keep(
                         new ShardSender(ClientOptions.ofNode(cluster, node).withTimeout(OTHER_SHARD_PATIENCE)));
@@ -39,6 +40,9 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new NumberCourier(sender, node, replica));
                 opened.keep(new LookAlikeWatch(sender, node, replica));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
+                if (!cluster.config().fixSessions().isEmpty()) {
+                    opened.keep(new SessionLagWatch(sender.client(), node, replica.state()));
+                }
                 opened.keep(new ChildWatch(
                         sender.client(), node, replica.forks(), () -> DataFolders.forkCopy(cluster, node)));
                 cluster.config()

@@ -314,6 +314,10 @@ public final class Replica {
         return forks;
     }
 
+    public ReplicaState state() {
+        return progress;
+    }
+
     public PropagationLag propagationLag() {
         return new PropagationLag(progress);
     }

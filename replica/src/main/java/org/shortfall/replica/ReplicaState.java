@@ -30,6 +30,10 @@ public final class ReplicaState {
     private final AtomicInteger returns = new AtomicInteger();
 
     private volatile int returnsAskedAbout;
+
+    /** How many of those returns a comparison of FIX sessions has followed. It is the largest value while none is needed. */
+    private volatile int returnsCompared = Integer.MAX_VALUE;
+
     private volatile @Nullable Runnable onReturn;
     private volatile boolean warm;
     private volatile boolean retired;
@@ -134,6 +138,22 @@ public final class ReplicaState {
     /** Whether this node has been away, and the deciding shard has yet to say what was accepted meanwhile. */
     public boolean mayLackAnything() {
         return mayLackAnything;
+    }
+
+    /** Whether this node has been away, and its shard may not know of a FIX connection that the other shards do. */
+    public boolean mayLackSessions() {
+        return returnsCompared < returns.get();
+    }
+
+    /** From now on {@link #mayLackSessions} holds after a start or a return, until a comparison has ended. */
+    public void requireSessionComparison() {
+        returnsCompared = -1;
+    }
+
+    /** Call before asking the other shards about their sessions, and run the result once this shard knows as much. */
+    public Runnable beginSessionComparison() {
+        int soFar = returns.get();
+        return () -> returnsCompared = soFar;
     }
 
     void setMayLackAnything(boolean mayLack) {

@@ -24,6 +24,12 @@ public enum Wording {
     GAP("gap %s"),
     SILENT_SESSION("the drop copy of source %s has not logged out, and no node has been up to date with it since %s"),
     MISSING_MESSAGES("the drop copy of source %s has yet to resend messages, from %s"),
+    ABSENT_SESSION("the drop copy of source %s has not been logged on since %s, which is within its hours"),
+    ABSENT_WITH_NO_HOURS(
+            "the drop copy of source %s has not been logged on since %s, and may be trading: state its hours in cluster.toml"),
+    UNCHECKED_ACROSS_UPGRADE(
+            "the drop copy of source %s went on with a sequence from before the upgrade, which can't be checked: reconcile its accounts"),
+    SOURCE_OF_TRADE("source %s"),
     FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     CHARGES("the charges of %s"),
     CHARGED_OTHERWISE("its %s was stated before, and not as %s"),

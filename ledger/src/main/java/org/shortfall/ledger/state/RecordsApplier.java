@@ -68,6 +68,7 @@ import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
@@ -325,6 +326,7 @@ public final class RecordsApplier {
                 case UnknownTime time -> state.undated.take(time);
                 case SourceGap gap -> gaps.open(gap);
                 case StrayAmendment stray -> state.strays.take(stray);
+                case SessionDeclarations declarations -> state.sessions.declare(declarations);
                 case SessionReport report -> state.leases.take(report);
                 case SessionProgress report -> state.sessions.take(report);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal, Records.UNSTAMPED);

@@ -246,6 +246,7 @@ public final class Sections {
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.SESSIONS, sessions);
+        sections.put(Part.DECLARED_SESSIONS, sessions.declared);
         sections.put(Part.STRAY_AMENDMENTS, strays);
         sections.put(Part.FILL_TRACES, traces);
         sections.put(Part.PADDINGS, paddings);

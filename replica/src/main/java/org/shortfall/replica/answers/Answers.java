@@ -26,6 +26,8 @@ import org.shortfall.replica.ReplicaState;
 /** Makes answers of the ledger's values, by adding the age of their prices. Safe on any thread. */
 public final class Answers {
     private static final List<Reason> OUT_OF_TOUCH = List.of(Reason.of(Reason.Cause.OUT_OF_TOUCH));
+    private static final List<Reason> SESSIONS_BEHIND = List.of(Reason.of(Reason.Cause.SHARD_BEHIND)
+            .withDetail("it may have missed a FIX session's Logon while this node was away"));
     private static final List<Reason> SHARD_BEHIND = List.of(
             Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("shard 1 has not answered since this node returned"));
 
@@ -228,7 +230,9 @@ public final class Answers {
             boolean isOld = ageMs > Limits.FRESH_MS;
             boolean isOutOfTouch =
                     markStale || ((isOld || freshness.withoutManual(feeds) == 0) && !progress.isInTouch(agedAtNs));
-            List<Reason> ofState = progress.mayLackAnything() ? Reason.join(SHARD_BEHIND, ofShard) : ofShard;
+            List<Reason> ofState = progress.mayLackAnything()
+                    ? Reason.join(SHARD_BEHIND, ofShard)
+                    : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
             List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;
             if (!isOld) {
                 return ofNode;

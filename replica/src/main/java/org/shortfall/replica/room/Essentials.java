@@ -20,6 +20,7 @@ import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
@@ -65,7 +66,7 @@ final class Essentials {
         return switch (input) {
             case Tick _, PriceOverride _, PriceRelease _, PriceConfirmation _, Expiry _ -> true;
             case Dismissal _, TermsDismissal _, GapDismissal _, IssueToken _, RevokeToken _ -> true;
-            case SessionReport _, SessionProgress _ -> true;
+            case SessionDeclarations _, SessionReport _, SessionProgress _ -> true;
             case CloseSource close -> has(known, NameSpace.SOURCE, close.source());
             case SettledRange range -> has(known, NameSpace.SOURCE, range.source());
             // These change what is there, or let what waits for them out of suspense.

@@ -118,6 +118,11 @@ final class Connection {
         }
     }
 
+    /** Whether the report is from after the exchange of Logons. */
+    static boolean isLoggedOn(SessionProgress report) {
+        return report.state() != State.OPENING && report.state() != State.ABANDONED;
+    }
+
     boolean isOpen() {
         return standing == Standing.UNPROVEN || isWhole();
     }

@@ -16,6 +16,7 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SourceGap;
 import org.shortfall.protocol.Records;
 
@@ -35,7 +36,11 @@ public record Gaps(Sections state) {
         }
         boolean isFull = state.doubts.ofGaps.all().size() >= MOST_SHARED;
         if (isFull && flagsEveryAccount()) {
-            open(gap.source(), FURTHER, Phrase.of(Wording.FURTHER_GAPS));
+            // It stands for gaps of any source, so no list of accounts may narrow it.
+            open(
+                    state.versions.has(RuleChange.DECLARED_SESSIONS) ? "" : gap.source(),
+                    FURTHER,
+                    Phrase.of(Wording.FURTHER_GAPS));
             return Verdict.SAVED;
         } else if (isFull || !state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)) {
             return openOnEachAccount(gap.source(), reason);
@@ -65,7 +70,11 @@ public record Gaps(Sections state) {
     }
 
     static String ofNewNumbering(String session) {
-        String gap = "reset-" + session;
+        return named("reset-", session);
+    }
+
+    static String named(String prefix, String session) {
+        String gap = prefix + session;
         return gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH));
     }
 
@@ -81,9 +90,28 @@ public record Gaps(Sections state) {
         BitSet owned = new BitSet();
         state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
         if (flagsEveryAccount()) {
-            definedAccounts().forEach(owned::set);
+            definedAccounts().filter(account -> mayTrade(source, account)).forEach(owned::set);
         }
         return owned;
+    }
+
+    private boolean mayTrade(String source, int account) {
+        return state.sessions.declared.mayTrade(source, account);
+    }
+
+    /** Brings the open flags up to date with new lists of accounts. A gap keeps the accounts that it has flagged already. */
+    void afterDeclared() {
+        flagEveryAccount();
+        for (AccountDoubts.Open doubt : List.copyOf(state.doubts.onAccounts.all())) {
+            Phrase input = doubt.stored().input();
+            if (doubt.stored().cause() == Reason.Cause.UNLISTED_ACCOUNT
+                    && state.sessions.declared.latest().sessions().stream()
+                            .map(SessionDeclarations.Declaration::source)
+                            .noneMatch(source -> input.equals(Phrase.of(Wording.SOURCE_OF_TRADE, source))
+                                    && !mayTrade(source, doubt.account()))) {
+                state.doubts.end(doubt.account(), Reason.Cause.UNLISTED_ACCOUNT, input);
+            }
+        }
     }
 
     private IntStream definedAccounts() {
@@ -101,7 +129,7 @@ public record Gaps(Sections state) {
 
     /** Follows each definition of an account that is saved. */
     public void afterDefined(int account) {
-        if (flagsEveryAccount() && state.doubts.ofGaps.join(_ -> true, account)) {
+        if (flagsEveryAccount() && state.doubts.ofGaps.join(source -> mayTrade(source, account), account)) {
             state.doubts.ownDoubtsChanged(account);
         }
     }
@@ -117,6 +145,12 @@ public record Gaps(Sections state) {
 
     /** Follows each execution that is saved. */
     public void afterSaved(String source, int account) {
+        if (!mayTrade(source, account)) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.UNLISTED_ACCOUNT)
+                            .withInput(Phrase.of(Wording.SOURCE_OF_TRADE, source)));
+        }
         if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source::equals, account)) {
             state.doubts.ownDoubtsChanged(account);
         }

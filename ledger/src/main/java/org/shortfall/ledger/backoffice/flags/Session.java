@@ -16,9 +16,10 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * One drop copy's connections, at whichever nodes. A connection that has not logged out may have sent more than is
- * saved. It stays open until a later one takes up its numbering, or another copy has gone on past its end. The session
- * has a gap while some connection is open and none vouches. If instead a new numbering catches up, the reports are lost.
+ * One FIX session's connections, at whichever nodes. A connection that has not logged out may have sent more than is
+ * saved. It stays open until a later one continues its sequence, or another connection is proved to have gone on past its end.
+ * The session has a gap while some connection is open and none vouches, unless another copy stands in for it. If a new sequence
+ * catches up instead, the reports are lost.
  */
 final class Session {
     private static final int MOST_UNPROVEN = 16;
@@ -79,7 +80,7 @@ final class Session {
 
     /** Whether reports may be missing that were not before: those of another connection, or others of the same. */
     private static boolean hasLostMore(@Nullable SessionProgress before, SessionProgress now) {
-        if (now.state() == State.OPENING || now.state() == State.ABANDONED) {
+        if (!Connection.isLoggedOn(now)) {
             return false;
         }
         return before == null
@@ -117,7 +118,8 @@ final class Session {
         }
     }
 
-    void judge(long nowNs) {
+    /** {@link #setGap} must follow, once the coverage by other copies is up to date. */
+    void judge(long nowNs, Coverage coverage) {
         for (Connection each : connections) {
             each.date(nowNs);
             if (each.noteIfEnded(nowNs) && each.isOpen()) {
@@ -127,9 +129,12 @@ final class Session {
         first(each -> each.aliveNs > each.rivalOpenedNs && (each.isOpen() || each.latest.state() == State.LOGGED_OUT))
                 .ifPresent(this::takeLossBack);
         for (Connection call : all(each -> !each.isConnectedAt(nowNs))) {
-            overtakerOf(call).ifPresent(renumbered -> lose(List.of(call), renumbered));
+            overtakerOf(call).ifPresent(renumbered -> {
+                lose(List.of(call), renumbered);
+                coverage.interrupt();
+            });
         }
-        if (!any(Connection::isWhole) && any(each -> each.mayHaveSentAt(nowNs))) {
+        if (!hasWholeConnection() && mayHaveSentAt(nowNs)) {
             // An older Logon may have been answered by a node that has just died.
             first(each -> each.mayHaveSentAt(nowNs) || (each.isOpen() && each.latest.logonNumber() != 0))
                     .ifPresent(oldest -> {
@@ -139,12 +144,12 @@ final class Session {
         }
         if (!any(each -> each.isWhole() && each.isConnectedAt(nowNs))) {
             first(each -> each.standing == Standing.UNPROVEN && each.hasCaughtUp)
-                    .ifPresent(this::beginAnew);
+                    .ifPresent(renumbered -> beginAnew(renumbered, coverage, nowNs));
         }
         all(each -> each.hasCaughtUp && each.vouchesAt(nowNs) && each.isConnectedAt(nowNs))
                 .forEach(copy -> coverOthers(copy, nowNs));
         forgetOld();
-        setGap(nowNs);
+        coverage.update(this, nowNs);
     }
 
     /**
@@ -159,9 +164,58 @@ final class Session {
         return first(each -> each.hasCaughtUp && each.openedNs > call.heardNs && call.isConnectedAt(each.openedNs));
     }
 
-    private void beginAnew(Connection renumbered) {
-        lose(all(Connection::isWhole), renumbered);
+    /** While another copy stands in for the session, the judgement waits until that copy has passed the Logon or has failed too. */
+    private void beginAnew(Connection renumbered, Coverage coverage, long nowNs) {
+        if (coverage.coveredUntilNs() >= renumbered.openedNs) {
+            all(Connection::isWhole).forEach(each -> each.close(Standing.CLOSED));
+        } else if (isCoveredAt(nowNs, coverage)) {
+            return;
+        } else {
+            lose(all(Connection::isWhole), renumbered);
+        }
         renumbered.standing = Standing.WHOLE;
+        coverage.interrupt();
+    }
+
+    private static boolean isCoveredAt(long nowNs, Coverage coverage) {
+        return coverage.coveredUntilNs() > nowNs - Connection.LEASE_NS;
+    }
+
+    /** Another copy has logged out. A connection that had ended by then, and that it stood in for, owes nothing more. */
+    void closeCovered(long nowNs, Coverage coverage) {
+        List<Connection> open = all(Connection::isOpen);
+        if (!open.isEmpty()
+                && open.stream()
+                        .allMatch(each -> !each.isConnectedAt(nowNs) && each.heardNs <= coverage.coveredUntilNs())) {
+            open.forEach(each -> each.close(Standing.CLOSED));
+            coverage.interrupt();
+        }
+    }
+
+    boolean hasLoggedOn() {
+        return any(each -> Connection.isLoggedOn(each.latest));
+    }
+
+    boolean hasWholeConnection() {
+        return any(Connection::isWhole);
+    }
+
+    boolean mayHaveSentAt(long nowNs) {
+        return any(each -> each.mayHaveSentAt(nowNs));
+    }
+
+    /** The latest time at which the counterparty is proved to have been logged on, with all that it had sent saved. */
+    long caughtUpNs() {
+        boolean isRunning = hasWholeConnection();
+        return connections.stream()
+                .filter(each -> isRunning ? each.isWhole() : each.latest.state() == State.LOGGED_OUT)
+                .mapToLong(each -> isRunning ? each.aliveNs : each.heardNs)
+                .reduce(Connection.NEVER, Math::max);
+    }
+
+    /** The session owes no report from before this time. */
+    long savedUntilNs(long nowNs) {
+        return hasWholeConnection() ? provedNs(all(Connection::isWhole)) : nowNs;
     }
 
     /** The gap has a name of its own, so that catching up does not end it. */
@@ -190,9 +244,10 @@ final class Session {
         }
     }
 
-    private void setGap(long nowNs) {
+    void setGap(long nowNs, Coverage coverage) {
         Connection lacking = first(Connection::lacksMessages).orElse(null);
-        if (lacking == null && (!any(each -> each.mayHaveSentAt(nowNs)) || any(each -> each.vouchesAt(nowNs)))) {
+        if (isCoveredAt(nowNs, coverage)
+                || (lacking == null && (!mayHaveSentAt(nowNs) || any(each -> each.vouchesAt(nowNs))))) {
             closeGap();
         } else if (!isGapOpen) {
             isGapOpen = true;
@@ -225,11 +280,11 @@ final class Session {
 
     /**
      * An operator has dealt with all that was missing at {@code givenNs}, which may be {@link Connection#UNDATED}.
-     * Whatever goes wrong from then on is a new gap.
+     * Whatever goes wrong from then on is a new gap. Returns false if no gap was open.
      */
-    void dismiss(long epochNs, long givenNs) {
+    boolean dismiss(long epochNs, long givenNs) {
         if (!isGapOpen) {
-            return;
+            return false;
         }
         isGapOpen = false;
         for (Connection each : all(Connection::isOpen)) {
@@ -238,6 +293,7 @@ final class Session {
             each.standing = each.isConnectedAt(epochNs) ? Standing.WHOLE : Standing.CLOSED;
             each.provedNs = each.isOpen() ? Math.max(each.provedNs, givenNs) : each.provedNs;
         }
+        return true;
     }
 
     /** Whether an open connection had no report to go on from, and so has asked for the whole numbering. */

@@ -15,6 +15,7 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.protocol.ByteReader;
@@ -173,7 +174,9 @@ public final class SessionLeases implements Section {
         long firstSentNs = report.bookmark().firstSentNs();
         // A number that had come by the last renewal was sent before it, unless it is of a new numbering.
         boolean isRenumbered = firstShown < reached && firstSentNs != 0 && firstSentNs > session.vouchedNs();
-        if (reached > 0 && (firstShown > reached || isRenumbered)) {
+        if (reached > 0
+                && (firstShown > reached || isRenumbered)
+                && !state.versions.has(RuleChange.FIRST_LOGON_AFTER_UPGRADE)) {
             long sinceNs = Math.min(session.vouchedNs(), state.calendar.nowNs());
             gaps.open(
                     session.source,
@@ -190,6 +193,11 @@ public final class SessionLeases implements Section {
         if (session.overtakenNs.isEmpty() || session.overtakenNs.containsKey(report.node())) {
             sessions.remove(report.session());
         }
+    }
+
+    /** Whether the session ran under version 4, and has not caught up since. */
+    boolean has(String session) {
+        return sessions.containsKey(session);
     }
 
     /** The sessions of this source that have not caught up under version 5, and may have had a report of this time before it. */

@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionCopy;
+import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -18,6 +23,7 @@ import org.shortfall.protocol.ByteWriter;
  * another's death, and any can take a session up where another left it.
  */
 public final class Sessions implements Section {
+    public final DeclaredSessions declared;
     private final Sections state;
     private final Gaps gaps;
     private final Map<String, Session> sessions = new TreeMap<>();
@@ -25,14 +31,41 @@ public final class Sessions implements Section {
     public Sessions(Sections state) {
         this.state = state;
         gaps = new Gaps(state);
+        declared = new DeclaredSessions(gaps, state.names.accounts(), this::askForEpoch);
+    }
+
+    public Verdict declare(SessionDeclarations declarations) {
+        Verdict verdict = declared.take(declarations);
+        gaps.afterDeclared();
+        askForEpoch();
+        return verdict;
     }
 
     public Verdict take(SessionProgress report) {
+        Session session = sessions.computeIfAbsent(report.session(), name -> new Session(name, report.source(), gaps));
+        if (!session.hasLoggedOn() && continuesSequenceFromBeforeVersion5(report)) {
+            gaps.open(
+                    report.source(),
+                    Gaps.ofNewNumbering(report.session()),
+                    Phrase.of(Wording.UNCHECKED_ACROSS_UPGRADE, report.source()));
+        }
         state.leases.handOver(report);
-        Verdict verdict = sessions.computeIfAbsent(report.session(), name -> new Session(name, report.source(), gaps))
-                .take(report, state.calendar.nowNs());
+        Verdict verdict = session.take(report, state.calendar.nowNs());
         askForEpoch();
         return verdict;
+    }
+
+    /** No earlier version journaled a report by which to check that the counterparty still has the same sequence and its messages. */
+    private boolean continuesSequenceFromBeforeVersion5(SessionProgress report) {
+        // Version 4 kept a record of each session that logged on. Earlier versions kept none.
+        return state.versions.has(RuleChange.FIRST_LOGON_AFTER_UPGRADE)
+                && Connection.isLoggedOn(report)
+                && report.logonNumber() != 1
+                && (state.leases.has(report.session())
+                        || state.versions
+                                .upgrade()
+                                .filter(upgrade -> !upgrade.from().has(Version.V4))
+                                .isPresent());
     }
 
     /** Whether a first Logon after the upgrade has asked again for a time whose reports version 4 had received. */
@@ -45,19 +78,24 @@ public final class Sessions implements Section {
 
     public void afterEpoch(long nowNs) {
         state.leases.afterEpoch(nowNs);
-        if (!sessions.isEmpty()) {
-            sessions.values().forEach(session -> session.judge(nowNs));
+        if (!sessions.isEmpty() || !declared.isEmpty()) {
+            sessions.forEach((name, session) -> session.judge(nowNs, declared.coverageOf(name)));
+            declared.judge(nowNs, sessions::get);
+            sessions.forEach((name, session) -> session.setGap(nowNs, declared.coverageOf(name)));
             askForEpoch();
         }
     }
 
     void dismissed(String gap) {
         state.leases.dismissed(gap);
+        long nowNs = state.calendar.nowNs();
+        declared.dismissed(gap, nowNs);
         Session session = sessions.get(gap);
-        if (session != null) {
-            session.dismiss(state.calendar.nowNs(), state.propagation.acceptedNsOr(Connection.UNDATED));
-            askForEpoch();
+        if (session != null && session.dismiss(nowNs, state.propagation.acceptedNsOr(Connection.UNDATED))) {
+            declared.coverageOf(gap).interrupt();
+            declared.excuse(gap, nowNs);
         }
+        askForEpoch();
     }
 
     public List<SessionCopy> copiesOf(String name) {
@@ -69,7 +107,7 @@ public final class Sessions implements Section {
     void askForEpoch() {
         state.calendar.needEpochForLeasesAt(sessions.values().stream()
                 .mapToLong(session -> session.dueAfter(state.calendar.nowNs()))
-                .reduce(state.leases.dueNs(), Math::min));
+                .reduce(Math.min(state.leases.dueNs(), declared.dueAfter(state.calendar.nowNs())), Math::min));
     }
 
     @Override

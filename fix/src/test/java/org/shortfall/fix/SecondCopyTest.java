@@ -1,0 +1,183 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.VenueRun.ACCOUNTS;
+import static org.shortfall.fix.VenueRun.SECOND_COPY;
+import static org.shortfall.fix.VenueRun.SESSION;
+
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionHours;
+
+/** A venue sends every report on two sessions, on simulated time. */
+class SecondCopyTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+    private final Timeline time = new Timeline(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(time);
+    private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
+    private ModelVenue first;
+    private ModelVenue second;
+
+    /** While it is set, any gap fails the test, however brief. */
+    private boolean mustBeQuiet;
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private void declare(String secondsCopy, boolean resends, String hours) {
+        first = declare(SESSION.withDelivery(null, resends, hours, null, null));
+        second = declare(SECOND_COPY.withDelivery(secondsCopy, resends, hours, null, null));
+        time.every(100, () -> {
+            assertThat(cluster.gaps()).as("gaps at %d ms", time.nowMs()).allMatch(_ -> !mustBeQuiet);
+            return true;
+        });
+    }
+
+    private ModelVenue declare(FixSession session) {
+        cluster.declare(session);
+        return new ModelVenue(time, session, session.isKnownToResend());
+    }
+
+    private void trade(int count) {
+        for (int i = 0; i < count; i++) {
+            time.pass(Duration.ofMillis(1));
+            ModelTrades.Report report = trades.next();
+            first.send(report, false);
+            second.send(report, false);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, true, false",
+        "30, true, false",
+        "0, false, false",
+        "30, false, false",
+        "30, true, true",
+        "30, false, true"
+    })
+    void aCopyThatReconnectsFlagsNobody(int tradesBefore, boolean resends, boolean startsAnew) {
+        declare("second", resends, SessionHours.ALWAYS);
+        mustBeQuiet = true;
+        cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1");
+        trade(tradesBefore);
+        time.pass(A_WHILE);
+        second.cut(true);
+        trade(20);
+        time.pass(A_WHILE);
+        if (startsAnew) {
+            second.renumber();
+        }
+        cluster.logOn(second, "c1");
+        time.pass(A_WHILE);
+        // It counts again, and stands in for the other.
+        first.cut(false);
+        trade(5);
+        time.pass(A_WHILE);
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eitherCopyCountsFromItsLogon(boolean olderDies) {
+        declare("second", true, SessionHours.ALWAYS);
+        mustBeQuiet = true;
+        SimulatedNode older = cluster.logOn(first, "a1");
+        SimulatedNode newer = cluster.logOn(second, "c1");
+        (olderDies ? older : newer).kill();
+        trade(5);
+        time.pass(A_WHILE);
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
+    @Test
+    void aCopyThatBeginsWhileAShardIsDownIsNoLoss() {
+        declare("second", true, SessionHours.NONE);
+        cluster.logOn(first, "a1");
+        time.pass(A_WHILE);
+        cluster.shards.getLast().goDown();
+        cluster.logOn(second, "b1");
+        time.pass(A_WHILE);
+        cluster.shards.getLast().comeBack();
+        time.pass(A_WHILE);
+        assertThat(cluster.gaps()).isEmpty();
+    }
+
+    @Test
+    void aCopyThatIsDeadWhenTheOtherLogsOutFlagsNobodyOvernight() {
+        declare("second", true, SessionHours.NONE);
+        mustBeQuiet = true;
+        cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1").kill();
+        trade(5);
+        time.pass(A_WHILE);
+        first.logOut();
+        time.pass(Duration.ofMinutes(1));
+        second.renumber();
+        cluster.logOn(second, "b1");
+        time.pass(A_WHILE);
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
+    @Test
+    void theLossOfBothCopiesIsAGapUntilEitherCatchesUp() {
+        declare("second", true, SessionHours.NONE);
+        cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1");
+        time.pass(A_WHILE);
+        first.cut(false);
+        time.pass(A_WHILE);
+        second.cut(false);
+        trade(5);
+        time.pass(VenueRun.PROMISED);
+        cluster.assertFlagged();
+        cluster.logOn(first, "b1");
+        time.pass(A_WHILE);
+        assertThat(cluster.gaps()).isEmpty();
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
+    @Test
+    void aCopyThatHasLostReportsDoesNotStandInForThatTime() {
+        declare("second", true, SessionHours.NONE);
+        cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1");
+        time.pass(A_WHILE);
+        first.cut(true);
+        second.cut(true);
+        trade(5);
+        first.renumber();
+        cluster.logOn(first, "a1");
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void norDoesOneThatFirstLogsOnLongAfterTheOtherFailed() {
+        declare("second", true, SessionHours.NONE);
+        cluster.logOn(first, "a1");
+        first.cut(false);
+        time.pass(A_WHILE);
+        cluster.logOn(second, "c1");
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void norDoesAnotherSessionOfTheSameCopy() {
+        declare(FixSession.DEFAULT_COPY, true, SessionHours.NONE);
+        cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1").kill();
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+    }
+}

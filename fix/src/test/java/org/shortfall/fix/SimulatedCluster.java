@@ -1,0 +1,81 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.VenueRun.ACCOUNTS;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Account;
+import org.shortfall.model.Method;
+import org.shortfall.model.Reason;
+
+/** Two real ledgers on simulated time, with the model's instruments and accounts, and these FIX sessions declared. */
+final class SimulatedCluster implements AutoCloseable {
+    final List<LedgerShard> shards;
+    private final Timeline time;
+    private ClusterConfig config = VenueRun.CLUSTER;
+
+    SimulatedCluster(Timeline time) {
+        this.time = time;
+        shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
+        shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));
+        ACCOUNTS.forEach(account -> shardOf(account).save(new Account(account, Method.RULES, BigDecimal.ZERO)));
+    }
+
+    void declare(FixSession session) {
+        config = config.withFixSession(session);
+        shards.forEach(shard -> shard.save(config.sessionDeclarations()));
+    }
+
+    SimulatedNode start(String node, FixSession session, SimulatedNode.Disk disk) {
+        return new SimulatedNode(config.node(node), disk, session, config, shards, time);
+    }
+
+    /** The venue sends its Logon to a node that has just started with an empty disk. */
+    SimulatedNode beginLogon(ModelVenue venue, String name) {
+        SimulatedNode node = start(name, venue.session, new SimulatedNode.Disk(venue.session));
+        venue.beginLogon(node, false);
+        return node;
+    }
+
+    SimulatedNode logOn(ModelVenue venue, String name) {
+        SimulatedNode node = beginLogon(venue, name);
+        assertThat(venue.awaitLogon()).isTrue();
+        return node;
+    }
+
+    LedgerShard shardOf(String account) {
+        return shards.get(config.shardOf(account) - 1);
+    }
+
+    /** The flags of all accounts that are not about the order of a trade's corrections. */
+    List<Reason> gaps() {
+        return ACCOUNTS.stream()
+                .flatMap(account -> shardOf(account).margin(account).reasons().stream())
+                .filter(reason -> reason.cause() != Reason.Cause.CONFLICT)
+                .toList();
+    }
+
+    void assertFlagged() {
+        assertThat(ACCOUNTS)
+                .allMatch(account -> shardOf(account).margin(account).reasons().stream()
+                        .anyMatch(reason -> reason.input().startsWith("gap ")));
+    }
+
+    void assertExactUnlessFlagged(VenueTrades trades) {
+        for (String account : ACCOUNTS) {
+            if (!shardOf(account).margin(account).incomplete()) {
+                assertThat(shardOf(account).figures(account))
+                        .as("unflagged figures of " + account)
+                        .isEqualTo(trades.figures(account));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        shards.forEach(LedgerShard::close);
+    }
+}

@@ -1,0 +1,114 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.VenueRun.ACCOUNTS;
+import static org.shortfall.fix.VenueRun.SESSION;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionHours;
+
+/** Reconnections at which the sequence numbers look right although fills are gone, on simulated time. */
+class UnprovenLogonTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+    private final Timeline time = new Timeline(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(time);
+    private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
+    private ModelVenue venue;
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private SimulatedNode logOn(@Nullable Boolean declaresResends, boolean keepsReports) {
+        FixSession session = SESSION.withDelivery(null, declaresResends, SessionHours.NONE, null, null);
+        cluster.declare(session);
+        venue = new ModelVenue(time, session, keepsReports);
+        return cluster.logOn(venue, "a1");
+    }
+
+    private void trade(int count) {
+        for (int i = 0; i < count; i++) {
+            venue.send(trades.next(), false);
+        }
+    }
+
+    /** Makes the trades, and cuts the connection when nothing is on its way. Returns the next number. */
+    private int cutWhenIdle(int count) {
+        trade(count);
+        time.pass(Duration.ofMillis(2500));
+        venue.cut(true);
+        time.pass(Duration.ofMillis(500));
+        return venue.nextNumber();
+    }
+
+    private void returnElsewhere() {
+        cluster.logOn(venue, "c1");
+        time.pass(A_WHILE);
+    }
+
+    @Test
+    void aStoreThatIsLostAsTheNodeDiesJustAfterTheFirstFillIsALoss() {
+        SimulatedNode node = logOn(true, true);
+        time.pass(Duration.ofMillis(2500));
+        node.killAfterInputs(1);
+        trade(3);
+        assertThat(time.passUntil(node::isDead, A_WHILE)).isTrue();
+        venue.loseStore();
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 3", ", 0", ", 3", "true, 3"})
+    void aNewSequenceThatReachesTheOldNumberAndResendsNothingIsALoss(@Nullable Boolean declared, int tradesBefore) {
+        logOn(declared, false);
+        int next = cutWhenIdle(tradesBefore);
+        venue.renumber();
+        trade(next - 1);
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatFollowsAResetAtAnotherNode(boolean answersResendRequests) {
+        logOn(true, true);
+        int next = cutWhenIdle(3);
+        venue.renumber();
+        cluster.logOn(venue, "b2").kill();
+        trade(next - venue.nextNumber());
+        venue.loseStore();
+        if (!answersResendRequests) {
+            venue.ignoreResendRequests();
+        }
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 3", ", 3", "false, 3"})
+    void aReconnectionIsQuietIfAReportIsResentOrTheSessionDeclaresResends(@Nullable Boolean declared, int count) {
+        logOn(declared, true);
+        cutWhenIdle(count);
+        returnElsewhere();
+        assertThat(cluster.gaps()).isEmpty();
+    }
+
+    @Test
+    void aVenueThatNeverResendsIsQuietAfterALogout() {
+        logOn(false, false);
+        trade(3);
+        venue.logOut();
+        returnElsewhere();
+        assertThat(cluster.gaps()).isEmpty();
+    }
+}

@@ -1,0 +1,179 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.SessionDeclarations;
+import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Smile;
+
+/** What the configuration states of each FIX session: when it is due, which sessions are its copies, and whose trades it carries. */
+public final class DeclaredSessions implements Section {
+    private record Entry(Declaration declared, Attendance attendance, Coverage coverage) {}
+
+    private final Gaps gaps;
+    private final Names accountNames;
+    private final Runnable onRestored;
+    private volatile SessionDeclarations latest = new SessionDeclarations(List.of());
+    private final Map<String, Entry> entries = new TreeMap<>();
+
+    /** For each session, the sessions of each other copy of its source. */
+    private final Map<String, List<List<Entry>>> otherCopies = new HashMap<>();
+
+    /** Only for the sources whose sessions all list their accounts. */
+    private final Map<String, SourceAccounts> accountsBySource = new HashMap<>();
+
+    DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
+        this.onRestored = onRestored;
+        this.gaps = gaps;
+        this.accountNames = accountNames;
+    }
+
+    /** May be called from any thread. */
+    public SessionDeclarations latest() {
+        return latest;
+    }
+
+    Verdict take(SessionDeclarations declarations) {
+        if (declarations.equals(latest)) {
+            return Verdict.DUPLICATE;
+        }
+        latest = declarations;
+        Map<String, Entry> dropped = new TreeMap<>(entries);
+        entries.clear();
+        for (Declaration declared : declarations.sessions()) {
+            Entry before = dropped.remove(declared.session());
+            Entry entry = before == null
+                    ? new Entry(declared, new Attendance(declared, gaps), new Coverage())
+                    : new Entry(declared, before.attendance, before.coverage);
+            entry.attendance.redeclare(declared);
+            entries.put(declared.session(), entry);
+        }
+        dropped.values().forEach(entry -> entry.attendance.closeGap());
+        otherCopies.clear();
+        accountsBySource.clear();
+        entries.values().stream()
+                .collect(groupingBy(entry -> entry.declared.source()))
+                .forEach(this::index);
+        return Verdict.SAVED;
+    }
+
+    private void index(String source, List<Entry> sessions) {
+        for (Entry entry : sessions) {
+            Map<String, List<Entry>> byCopy =
+                    new TreeMap<>(sessions.stream().collect(groupingBy(each -> each.declared.copy())));
+            byCopy.remove(entry.declared.copy());
+            otherCopies.put(entry.declared.session(), List.copyOf(byCopy.values()));
+        }
+        if (sessions.stream().noneMatch(entry -> entry.declared.accounts().isEmpty())) {
+            List<String> patterns = sessions.stream()
+                    .flatMap(entry -> entry.declared.accounts().stream())
+                    .toList();
+            accountsBySource.put(source, new SourceAccounts(patterns, accountNames));
+        }
+    }
+
+    /** False only if the source's sessions list their accounts, and leave this one out. */
+    boolean mayTrade(String source, int account) {
+        SourceAccounts listed = accountsBySource.get(source);
+        return listed == null || listed.contains(account);
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    /** A session that is not declared has no other copy, so nothing needs to be kept for it. */
+    Coverage coverageOf(String session) {
+        Entry entry = entries.get(session);
+        return entry == null ? new Coverage() : entry.coverage;
+    }
+
+    /** Follows the judgement of every session's connections. {@code sessions} gives null for one that has never had any. */
+    void judge(long nowNs, Function<String, @Nullable Session> sessions) {
+        entries.forEach((name, entry) -> {
+            Session session = sessions.apply(name);
+            long caughtUpNs = entry.coverage.untilNs();
+            for (List<Entry> copy : otherCopies.getOrDefault(name, List.of())) {
+                long untilNs =
+                        copy.stream().mapToLong(each -> each.coverage.untilNs()).reduce(Long.MAX_VALUE, Math::min);
+                caughtUpNs = Math.max(caughtUpNs, untilNs);
+                if (session != null) {
+                    standIn(copy, untilNs, session, entry.coverage, nowNs);
+                }
+            }
+            entry.attendance.judge(nowNs, session != null && session.mayHaveSentAt(nowNs), caughtUpNs);
+        });
+    }
+
+    private static void standIn(List<Entry> copy, long untilNs, Session session, Coverage coverage, long nowNs) {
+        long sinceNs = copy.stream().mapToLong(each -> each.coverage.sinceNs()).reduce(Long.MIN_VALUE, Math::max);
+        coverage.cover(sinceNs, untilNs, session.savedUntilNs(nowNs));
+        if (copy.stream().allMatch(each -> each.coverage.isLoggedOut())) {
+            session.closeCovered(nowNs, coverage);
+        }
+    }
+
+    /** An operator has dismissed the gap of a session that is now logged on nowhere, so its absence is no news. */
+    void excuse(String session, long nowNs) {
+        Entry entry = entries.get(session);
+        if (entry != null && !entry.attendance.isGapOpen()) {
+            entry.attendance.excuse(nowNs);
+        }
+    }
+
+    void dismissed(String gap, long nowNs) {
+        entries.values().stream()
+                .map(Entry::attendance)
+                .filter(attendance -> attendance.gapName().equals(gap))
+                .forEach(attendance -> attendance.dismiss(nowNs));
+    }
+
+    long dueAfter(long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        for (Entry entry : entries.values()) {
+            long lapseNs = entry.coverage.coveredUntilNs() + LEASE_NS;
+            dueNs = Math.min(dueNs, Math.min(entry.attendance.dueNs(), lapseNs > nowNs ? lapseNs : Long.MAX_VALUE));
+        }
+        return dueNs;
+    }
+
+    @Override
+    public Items freeze() {
+        List<byte[]> items = new ArrayList<>();
+        if (!entries.isEmpty()) {
+            ByteWriter out = new ByteWriter();
+            out.bytes(Smile.encode(latest));
+            for (Entry entry : entries.values()) {
+                entry.attendance.writeTo(out);
+                entry.coverage.writeTo(out);
+            }
+            items.add(out.toArray());
+        }
+        return Items.of(items, (item, out) -> out.bytes(item));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        ByteReader in = new ByteReader(item.bytes());
+        take(Smile.decode(in.bytes(), SessionDeclarations.class));
+        for (Entry entry : entries.values()) {
+            entry.attendance.restore(in);
+            entry.coverage.restore(in);
+        }
+        onRestored.run();
+    }
+}

@@ -1,0 +1,195 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Account;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionDeclarations;
+import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.model.SessionProgress.State;
+import org.shortfall.model.Side;
+import org.shortfall.model.SourceGap;
+
+/** Times are seconds from midnight on Thursday, 1 January 1970. Each step also passes through a snapshot. */
+class DeclaredSessionsTest {
+    private static final String HOURS = "Mon-Fri 01:00-02:00 UTC";
+    private static final long OPEN = 3600;
+    private static final long CLOSE = 7200;
+    private static final long DAY = 86_400;
+
+    private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"));
+    private long nowS = 100;
+    private long connections;
+
+    private static Account account(String name) {
+        return new Account(name, Method.RULES, BigDecimal.TEN);
+    }
+
+    private static Declaration session(String name, String copy, @Nullable String hours, String... accounts) {
+        return new Declaration("drop", name, copy, hours, List.of(), List.of(accounts));
+    }
+
+    private void declare(Declaration... sessions) {
+        desk.send(new SessionDeclarations(List.of(sessions)));
+        gapsAt(nowS);
+    }
+
+    private List<String> gapsAt(long timeS) {
+        nowS = timeS;
+        desk.restart();
+        desk.clock(timeS);
+        return flagsOf("A");
+    }
+
+    private List<String> flagsOf(String account) {
+        return desk.rig.margin(account).reasons().stream().map(Reason::input).toList();
+    }
+
+    /** The session logs on now, stays caught up for so long, and then ends in this way. */
+    private void visit(String session, long seconds, State end) {
+        long id = ++connections;
+        long spanNs = TimeUnit.SECONDS.toNanos(seconds);
+        report(session, id, 1, State.LOGGED_ON, null);
+        report(session, id, 2, State.LOGGED_ON, new SessionProgress.Timing(1, 0, 0, 0L));
+        desk.clock(nowS += seconds);
+        report(session, id, 3, State.LOGGED_ON, new SessionProgress.Timing(2, spanNs, spanNs, spanNs));
+        report(session, id, 4, end, new SessionProgress.Timing(3, 0, 0, 0L));
+    }
+
+    private void report(String session, long id, long serial, State state, SessionProgress.@Nullable Timing timing) {
+        desk.send(new SessionProgress(
+                "drop", session, "a1", id, serial, state, SessionBookmark.START, List.of(), timing, 1));
+        gapsAt(nowS);
+    }
+
+    @Test
+    void aVenueThatIsAbsentWithinItsHoursFlagsItsAccountsUntilItHasCaughtUp() {
+        declare(session("V", "main", HOURS));
+        assertThat(gapsAt(OPEN + 4)).isEmpty();
+        assertThat(gapsAt(OPEN + 5)).containsExactly("gap absent-V");
+        visit("V", 60, State.LOGGED_OUT);
+        assertThat(gapsAt(nowS + 4)).isEmpty();
+        assertThat(gapsAt(nowS + 1)).containsExactly("gap absent-V");
+    }
+
+    @Test
+    void nightsWeekendsAndHolidaysAreQuiet() {
+        declare(new Declaration("drop", "V", "main", HOURS, List.of("1970-01-02"), List.of()));
+        gapsAt(OPEN - 60);
+        visit("V", CLOSE - nowS - 2, State.LOGGED_OUT);
+        assertThat(gapsAt(4 * DAY + OPEN)).isEmpty();
+        assertThat(gapsAt(4 * DAY + OPEN + 5)).containsExactly("gap absent-V");
+    }
+
+    @Test
+    void theNextDaysLogonDoesNotEndTheGapOfADayThatWasMissed() {
+        declare(session("V", "main", HOURS));
+        gapsAt(DAY + OPEN - 60);
+        visit("V", 3660, State.LOGGED_OUT);
+        assertThat(flagsOf("A")).containsExactly("gap absent-V");
+        desk.send(new GapDismissal("absent-V", "ann", "reconciled"));
+        assertThat(gapsAt(2 * DAY)).isEmpty();
+    }
+
+    @Test
+    void aDismissalHoldsForTheRestOfThePeriod() {
+        declare(session("V", "main", HOURS));
+        gapsAt(OPEN + 60);
+        desk.send(new GapDismissal("absent-V", "ann", "the venue is closed today"));
+        assertThat(gapsAt(CLOSE + 60)).isEmpty();
+        assertThat(gapsAt(DAY + OPEN + 5)).containsExactly("gap absent-V");
+    }
+
+    @Test
+    void addingAForgottenHolidayOrRemovingTheSessionEndsTheGap() {
+        declare(session("V", "main", HOURS));
+        assertThat(gapsAt(OPEN + 60)).containsExactly("gap absent-V");
+        declare(new Declaration("drop", "V", "main", HOURS, List.of("1970-01-01"), List.of()));
+        assertThat(flagsOf("A")).isEmpty();
+        assertThat(gapsAt(DAY + OPEN + 60)).containsExactly("gap absent-V");
+        declare();
+        assertThat(flagsOf("A")).isEmpty();
+    }
+
+    @Test
+    void aSessionThatStatesNoHoursIsAlwaysDue() {
+        declare(session("V", "main", null));
+        assertThat(gapsAt(105)).containsExactly("gap absent-V");
+        assertThat(desk.rig.margin("A").reasons().getFirst().detail()).contains("state its hours");
+        declare(session("V", "main", HOURS));
+        assertThat(flagsOf("A")).isEmpty();
+    }
+
+    @Test
+    void anotherCopyStandsInForAnAbsentOne() {
+        declare(session("V", "main", HOURS), session("W", "second", HOURS));
+        gapsAt(OPEN + 60);
+        assertThat(flagsOf("A")).containsExactly("gap absent-V", "gap absent-W");
+        visit("W", 0, State.LOGGED_ON);
+        assertThat(gapsAt(nowS + 4)).isEmpty();
+        assertThat(gapsAt(nowS + 1)).containsExactly("gap W", "gap absent-V");
+    }
+
+    @Test
+    void aGapFlagsOnlyTheAccountsThatItsSourceLists() {
+        declare(session("V", "main", "none", "A", "NEW*"));
+        visit("V", 1, State.DROPPED);
+        assertThat(gapsAt(nowS + 5)).containsExactly("gap V");
+        desk.send(account("NEW1"));
+        desk.send(account("OTHER"));
+        assertThat(flagsOf("NEW1")).containsExactly("gap V");
+        assertThat(flagsOf("B")).isEmpty();
+        assertThat(flagsOf("OTHER")).isEmpty();
+        declare(session("V", "main", "none", "A", "B"));
+        assertThat(flagsOf("B")).containsExactly("gap V");
+    }
+
+    @Test
+    void itFlagsEveryAccountIfAnySessionOfTheSourceListsNone() {
+        declare(session("V", "main", "none", "A"), session("W", "main", "none"));
+        desk.send(new SourceGap("drop", "lost", "it skipped messages"));
+        assertThat(flagsOf("B")).containsExactly("gap lost");
+    }
+
+    @Test
+    void soDoesTheFlagThatStandsForTooManyGaps() {
+        declare(session("V", "main", "none", "A"));
+        IntStream.range(0, 65).forEach(gap -> desk.send(new SourceGap("drop", "lost" + gap, "it skipped messages")));
+        assertThat(flagsOf("B")).containsExactly("gap further-gaps");
+    }
+
+    @Test
+    void aTradeOfAnAccountThatIsNotListedIsBookedAndFlaggedUntilItIs() {
+        declare(session("V", "main", "none", "A"));
+        long equity = desk.rig.margin("B").equity().longValue();
+        for (String account : List.of("A", "B")) {
+            ExecutionId id = new ExecutionId("drop", LocalDate.EPOCH, "E" + account, account, Side.BUY);
+            desk.send(new Execution(id, "", "ACME", Quantity.of(1), 9 * ONE, TimeUnit.SECONDS.toNanos(nowS)));
+        }
+        assertThat(gapsAt(101)).isEmpty();
+        assertThat(desk.rig.margin("B").equity().longValue()).isEqualTo(equity + 1);
+        assertThat(desk.rig.margin("B").reasons())
+                .extracting(Reason::cause)
+                .containsExactly(Reason.Cause.UNLISTED_ACCOUNT);
+        declare(session("V", "main", "none", "A", "C"));
+        assertThat(flagsOf("B")).isNotEmpty();
+        declare(session("V", "main", "none", "A", "B"));
+        assertThat(flagsOf("B")).isEmpty();
+    }
+}
