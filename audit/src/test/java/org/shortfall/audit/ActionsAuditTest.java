@@ -57,7 +57,7 @@ class ActionsAuditTest {
                 new Tick("ACME", 62 * ONE, 60),
                 new PriceOverride("ACME", 61 * ONE, "ann", "bad print", 70),
                 new Expiry("CALL", ONE),
-                new PriceRelease("ACME", "ann", "it was right"));
+                new PriceRelease("ACME", "ann", "it was right", 80));
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.commit(new Records(1, morning));
             files.snapshot();

@@ -37,6 +37,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Movement;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Records;
@@ -55,7 +56,7 @@ class AuditTest {
     private long requests;
 
     private Records records(Input... inputs) {
-        return new Records(++requests, List.of(inputs));
+        return new Records(++requests, Stream.of(inputs).map(Stated::asEdit).toList());
     }
 
     /** Writes a random journal with a snapshot every 40 bodies, and returns what it should come to. */

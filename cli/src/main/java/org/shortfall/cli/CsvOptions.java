@@ -112,6 +112,13 @@ final class CsvOptions {
         namesNs = text == null ? Long.MAX_VALUE : given(text).timeNs();
     }
 
+    /** Gives every row this value, as {@code --set} does. */
+    void set(String column, String value) {
+        if (fixed.putIfAbsent(column, value) != null) {
+            throw new InvalidInputException("two options give " + column);
+        }
+    }
+
     /** The one cut-off that {@code --as-of} and the files that have been read agree on, if they state any. */
     Optional<Instant> cutOff(@Nullable String asOf, List<CsvTable> files) {
         Stream<StatedCutOff> stated = Stream.concat(

@@ -35,6 +35,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
@@ -83,12 +84,23 @@ final class LoadCommand extends Subcommand {
                     + " Default: the file's as_of column, or none.")
     private @Nullable String asOf;
 
+    @Option(
+            names = "--stated-at",
+            paramLabel = "TIME|now",
+            description =
+                    "The time as of which a file of instruments, scenarios, accounts, overrides, releases or confirmations"
+                            + " is right. A row needs one to change what is stored, and never replaces a later one.")
+    private @Nullable String statedAt;
+
     private List<Instrument> defined = List.of();
 
     @Override
     protected void run() throws IOException {
         if (asOf != null && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
             throw new InvalidInputException("--as-of is only for accounts and positions");
+        }
+        if (statedAt != null && !kind.columns().contains(Stated.COLUMN)) {
+            throw new InvalidInputException("a file of " + kind + " has no " + Stated.COLUMN);
         }
         csv.readNamesAsOf(asOf);
         load(CsvOptions.rereadable(path));
@@ -104,6 +116,13 @@ final class LoadCommand extends Subcommand {
 
     private void load(Path source) {
         try (ShortfallClient cluster = client.connect()) {
+            if (statedAt != null) {
+                csv.set(
+                        Stated.COLUMN,
+                        statedAt.equalsIgnoreCase("now")
+                                ? Times.toInstant(ClusterTime.nowNs(cluster)).toString()
+                                : statedAt);
+            }
             InputFile file;
             FileCheck check;
             try (RowProgress progress = new RowProgress("Checking", RowProgress.UNKNOWN_TOTAL)) {

@@ -14,6 +14,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Subject;
 
 /** Sends rows in batches, with few enough in flight that live traffic never queues long, and counts the outcomes. */
@@ -54,7 +55,7 @@ final class Upload {
         return outcomes[outcome.ordinal()];
     }
 
-    /** The rows that conflicted, were refused, or could not be compared. */
+    /** The rows that conflicted, were refused, were superseded in part, or could not be compared. */
     BadRows unsaved() {
         return unsaved;
     }
@@ -63,7 +64,7 @@ final class Upload {
         requireNoFailure();
         pace.awaitRoom(roundTripsOf(batch.inputs.getFirst(), client.cluster().shardCount()));
         batch.sentNs = System.nanoTime();
-        client.submitAll(batch.inputs, false, batch);
+        client.submitAll(Stated.asRows(batch.inputs), false, batch);
         progress.accept(batch.inputs.size());
     }
 
@@ -91,7 +92,7 @@ final class Upload {
                         ack.reason().isEmpty() ? "it was saved before with other content, which stands" : ack.reason());
             case REFUSED -> unsaved.add(line, ack.reason());
             case SAVED, DUPLICATE -> {
-                if (ack.isUncompared()) {
+                if (!ack.reason().isEmpty()) {
                     unsaved.add(line, ack.reason());
                 }
             }

@@ -75,7 +75,9 @@ class ArchitectureTest {
 
     @Test
     void theTradingCoreAndTheTablesKnowNothingOfTheBackOffice() {
-        String[] backOffice = {"org.shortfall.ledger.backoffice..", "org.shortfall.ledger.state"};
+        String[] backOffice = {
+            "org.shortfall.ledger.backoffice..", "org.shortfall.ledger.legacy", "org.shortfall.ledger.state"
+        };
         noClasses()
                 .that()
                 .resideInAPackage("org.shortfall.ledger.*..")

@@ -146,7 +146,7 @@ class DayIT {
         DaySite.tick(sites, "ACME-CALL", "4.20");
         DaySite.tick(sites, "ACME-PUT", "2.10");
         awaitTicks();
-        cluster.load("scenarios", VECTOR + "147,5.60,3.85,2.45,1.40,0.70,-0.35,-0.70,-1.05,-1.40,-1.75");
+        cluster.loadAsOfNow("scenarios", VECTOR + "147,5.60,3.85,2.45,1.40,0.70,-0.35,-0.70,-1.05,-1.40,-1.75");
         expect("ticks");
     }
 
@@ -257,8 +257,8 @@ class DayIT {
     }
 
     private void raiseRates() throws Exception {
-        cluster.load("instruments", "instrument,kind,price,long_rate,move_down\nACME,stock,21,0.45,0.25");
-        cluster.load("scenarios", VECTOR + "21,2.10,1.30,0.70,0.30,0.10,-0.05,-0.10,-0.15,-0.20,-0.25");
+        cluster.loadAsOfNow("instruments", "instrument,kind,price,long_rate,move_down\nACME,stock,21,0.45,0.25");
+        cluster.loadAsOfNow("scenarios", VECTOR + "21,2.10,1.30,0.70,0.30,0.10,-0.05,-0.10,-0.15,-0.20,-0.25");
         expect("rates");
     }
 

@@ -100,7 +100,7 @@ final class FuzzValues {
                 odd ? any(ODD_PRICES) : "" + random.nextInt(-9, 10);
             case "trade_date" -> odd ? oddDate() : day(-random.nextInt(3));
             case "expiry" -> odd ? oddDate() : day(any(rolls ? List.of(30, 400) : List.of(-1, 0, 1, 30, 400)));
-            case "time", "fill_time", "effective", "ex_time", "as_of" -> time(odd);
+            case "time", "fill_time", "effective", "ex_time", "as_of", "stated_at" -> time(odd);
             case "leverage", "house_multiplier" -> odd ? any(ODD_RATES) : any("1", "2", "1.5");
             default -> odd ? any(ODD_RATES) : any("0.05", "0.15", "0.3");
         };

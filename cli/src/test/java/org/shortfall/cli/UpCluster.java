@@ -118,6 +118,11 @@ final class UpCluster implements AutoCloseable {
         return output("load", kind, Files.writeString(scratch.resolve(kind + ".csv"), csv));
     }
 
+    /** Loads a file that changes what is stored. */
+    String loadAsOfNow(String kind, String csv) throws IOException {
+        return output("load", kind, Files.writeString(scratch.resolve(kind + ".csv"), csv), "--stated-at", "now");
+    }
+
     /** The node that leads shard 1. There may be none for a moment, even with no fault, on a starved machine. */
     String leader() throws Exception {
         return Shell.await("a leader", this::leaders, leaders -> leaders.size() == 1)

@@ -9,7 +9,7 @@ import org.shortfall.model.Token;
 /**
  * What became of an input.
  *
- * @param reason why it was refused, or why a duplicate may be no copy of its original; otherwise empty
+ * @param reason why it was refused, why a duplicate may be no copy of its original, or which terms of a saved row later ones supersede; otherwise empty
  * @param token covers the input, or the original that it repeats
  * @param resent the client had to send the input again, which seldom makes it a {@link Outcome#DUPLICATE} of itself: only
  *     if the node that answered had caught up from a snapshot between the copies

@@ -114,9 +114,12 @@ final class SubmitCall extends Call {
         if (answers != null) {
             context.latest().putInOrder(answers, waiters.accountNumbers(), agedNs);
         }
+        boolean hasReasons = !receipt.reasons().isEmpty();
         for (int row = 0; row < waiters.size(); row++) {
             Answer answer = answers == null ? null : waiters.answer(answers, row, elapsedMs);
-            boolean isPlain = answer == null && receipt.outcomes()[row] == Outcome.SAVED;
+            boolean isPlain = answer == null
+                    && receipt.outcomes()[row] == Outcome.SAVED
+                    && !(hasReasons && receipt.reasons().containsKey(row));
             if (isPlain) {
                 waiters.deliver(row, plain);
             } else {

@@ -30,6 +30,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.model.UnknownTime;
@@ -232,7 +233,8 @@ record InputEndpoints(
                 .thenApply(token -> AckReplies.of(acks, token)));
     }
 
-    private static CompletableFuture<List<Ack>> send(InputClients clients, HttpCall call, List<Input> inputs) {
+    private static CompletableFuture<List<Ack>> send(InputClients clients, HttpCall call, List<Input> rows) {
+        List<Input> inputs = rows instanceof TradeColumns ? rows : Stated.asRows(rows);
         ShortfallClient client = clients.forCall(inputs);
         // Of two such inputs the later time wins, so one that waited would undo a later call.
         return !(inputs instanceof TradeColumns)

@@ -218,7 +218,7 @@ class ActionsApiTest {
     @Test
     void detailShowsEachChargeWithItsLegsAndTheyAddUp() throws Exception {
         String option =
-                "{'instrument':'%s','kind':'put','price':'%s','underlying':'WIDE','strike':'%s','expiry':'2040-01-20'}";
+                "{'instrument':'%s','kind':'put','price':'%s','underlying':'WIDE','strike':'%s','expiry':'2040-01-20','settles':'pm'}";
         post("instruments", "{'instrument':'WIDE','kind':'index','price':'100','option_rate':'0.15'}");
         post("instruments", option.formatted("W95", "3", "95"));
         post("instruments", option.formatted("W90", "1", "90"));
@@ -264,7 +264,8 @@ class ActionsApiTest {
     }
 
     private static JsonNode post(String kind, String row) throws Exception {
-        return cluster.post("a1", "/v1/" + kind, "[" + row + "]").ok();
+        return cluster.post("a1", "/v1/" + kind, HttpCluster.statedNow("/v1/" + kind, "[" + row + "]"))
+                .ok();
     }
 
     private static JsonNode actions() throws Exception {

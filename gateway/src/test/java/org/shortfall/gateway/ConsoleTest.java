@@ -687,8 +687,9 @@ class ConsoleTest {
 
     /** Inputs are idempotent, and a busy machine may ask for them again. */
     private static void post(String kind, String... rows) throws Exception {
+        String body = HttpCluster.statedNow("/v1/" + kind, "[" + String.join(",", rows) + "]");
         HttpCluster.await(() -> {
-            HttpCluster.Result result = cluster.post("a1", "/v1/" + kind, "[" + String.join(",", rows) + "]");
+            HttpCluster.Result result = cluster.post("a1", "/v1/" + kind, body);
             assertThat(result.status()).as(result.text()).isIn(200, 503);
             return result.status() == 200;
         });

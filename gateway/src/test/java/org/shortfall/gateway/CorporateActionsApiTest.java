@@ -218,7 +218,8 @@ class CorporateActionsApiTest {
     }
 
     private static JsonNode post(String kind, String row) throws Exception {
-        return cluster.post("a1", "/v1/" + kind, "[" + row + "]").ok();
+        return cluster.post("a1", "/v1/" + kind, HttpCluster.statedNow("/v1/" + kind, "[" + row + "]"))
+                .ok();
     }
 
     private static JsonNode get(String path) throws Exception {

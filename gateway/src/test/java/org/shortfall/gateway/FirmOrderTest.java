@@ -74,8 +74,12 @@ class FirmOrderTest {
         for (int round = 1; round <= 20; round++) {
             String rate = "0." + (30 + round);
             List<FutureTask<HttpCluster.Result>> calls = List.of(
-                    change("a1", "{'instrument':'RACED','long_rate':'" + rate + "'}"),
-                    change("b2", "{'instrument':'RACED','short_rate':'" + rate + "'}"));
+                    change(
+                            "a1",
+                            "{'instrument':'RACED','long_rate':'" + rate + "','stated_at':'" + Instant.now() + "'}"),
+                    change(
+                            "b2",
+                            "{'instrument':'RACED','short_rate':'" + rate + "','stated_at':'" + Instant.now() + "'}"));
             for (FutureTask<HttpCluster.Result> call : calls) {
                 call.get().ok();
             }

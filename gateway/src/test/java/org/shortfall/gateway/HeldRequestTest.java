@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A proxy has opened a connection, and holds back a request whose caller has given up. */
 @Timeout(120)
@@ -37,10 +36,10 @@ class HeldRequestTest {
     @Test
     void itDoesNotUndoALaterChange() throws Exception {
         try (Socket held = connect()) {
+            String change = changeNow("ELM");
             changeLater("ELM");
 
-            assertThat(post(held, "instruments", "[{'instrument':'ELM','long_rate':'0.3'}]"))
-                    .isEqualTo(503);
+            assertThat(post(held, "instruments", change)).isEqualTo(422);
         }
         assertThat(cluster.read("/v1/instruments").toString()).contains("0.57");
     }
@@ -52,25 +51,28 @@ class HeldRequestTest {
                 Socket undated = connect()) {
             changeLater("OAK");
 
-            assertThat(post(terms, "instruments", "[{'instrument':'ASH','long_rate':'0.3'}]"))
-                    .isEqualTo(200);
+            assertThat(post(terms, "instruments", changeNow("ASH"))).isEqualTo(200);
             assertThat(post(undated, "marks", "[{'instrument':'ASH','price':'11'}]"))
                     .isEqualTo(200);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a request that is held up on a connection which has been used before undoes a later change",
-            withExceptions = AssertionError.class)
     void norOnAConnectionFromAPool() throws Exception {
         try (Socket held = connect()) {
             post(held, "instruments", "[{'instrument':'YEW','kind':'stock','price':'10'}]");
+            String change = changeNow("FIR");
             changeLater("FIR");
 
-            assertThat(post(held, "instruments", "[{'instrument':'FIR','long_rate':'0.3'}]"))
-                    .isEqualTo(503);
+            assertThat(post(held, "instruments", change)).isEqualTo(422);
+            assertThat(cluster.post("a1", "/v1/instruments", "[{'instrument':'FIR','long_rate':'0.3'}]")
+                            .toString())
+                    .contains("stated_at");
         }
+    }
+
+    private static String changeNow(String stock) {
+        return HttpCluster.statedNow("/v1/instruments", "[{'instrument':'" + stock + "','long_rate':'0.3'}]");
     }
 
     private static void changeLater(String stock) throws Exception {

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -97,9 +98,17 @@ final class HttpCluster implements AutoCloseable {
         return send(request(node, path, "admin").POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
     }
 
-    /** Sends the rows again after a 503, as every caller must. */
+    /** Sends the rows again after a 503, as every caller must. Those that take a stated_at and have none are dated now. */
     JsonNode save(String path, String body) throws Exception {
-        return patiently(() -> post("a1", path, body)).ok();
+        String dated = statedNow(path, body);
+        return patiently(() -> post("a1", path, dated)).ok();
+    }
+
+    static String statedNow(String path, String body) {
+        return path.matches("/v1/(instruments|accounts|scenarios|overrides|releases|confirmations)")
+                        && !body.contains("stated_at")
+                ? body.replace("{", "{'stated_at':'" + Instant.now() + "',")
+                : body;
     }
 
     JsonNode read(String path) throws Exception {

@@ -194,7 +194,8 @@ class OutcomesTest {
         HttpCluster.Result reply = cluster.post(
                 "a1",
                 "/v1/instruments",
-                "[%s,%s,{'instrument':'FIRST','long_rate':'0.9'}]".formatted(stock("FIRST"), between));
+                "[%s,%s,{'instrument':'FIRST','long_rate':'0.9','stated_at':'%s'}]"
+                        .formatted(stock("FIRST"), between, Instant.now()));
 
         List<String> statuses = reply.json().findValuesAsText("status");
         assertThat(Collections.frequency(statuses, "refused")).isEqualTo(60);
@@ -279,7 +280,8 @@ class OutcomesTest {
             own.submitAll(List.of(
                             Instrument.stock("ELM", 100 * Decimals.ONE)
                                     .withFeed("manual")
-                                    .withMultiplier(Multiplier.parse("10")),
+                                    .withMultiplier(Multiplier.parse("10"))
+                                    .statedAt(Instant.now()),
                             fill("A")))
                     .join();
 

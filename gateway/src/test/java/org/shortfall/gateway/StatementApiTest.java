@@ -400,7 +400,7 @@ class StatementApiTest {
         post("fills", """
             [{'source':'terms','sequence':1,'account':'TERMS','instrument':'FUT','quantity':10,'price':'50','time':'%s'},
              {'source':'terms','sequence':2,'account':'TERMS','instrument':'FUT','quantity':-10,'price':'55','time':'%1$s'}]""".formatted(hoursAgo(5)));
-        post("instruments", "[{'instrument':'FUT','multiplier':100}]");
+        cluster.save("/v1/instruments", "[{'instrument':'FUT','multiplier':100}]");
 
         post(
                 "reconcile/apply",

@@ -65,6 +65,7 @@ import org.shortfall.model.SettledRange;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StrayAmendment;
@@ -72,6 +73,7 @@ import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
@@ -112,6 +114,7 @@ final class EveryKindJournal {
     private CutOff cutOff = new CutOff("A", DAY_NS, false, false);
     private String inDoubt = "A";
     private long doubtedAt = 1;
+    private int statements;
     private long nowNs = FIRST_DAY.toEpochDay() * DAY_NS + DAY_NS / 2;
     private long sequence;
     private long position;
@@ -160,7 +163,11 @@ final class EveryKindJournal {
                         .limit(1 + random.nextInt(5))
                         .toList();
                 sent.addAll(inputs);
-                yield new Timed(nowNs, new Records(random.nextLong(), inputs));
+                yield new Timed(
+                        nowNs,
+                        new Records(
+                                random.nextLong(),
+                                inputs.stream().map(this::dated).toList()));
             }
         };
     }
@@ -468,5 +475,12 @@ final class EveryKindJournal {
 
     private <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** Edits take turns with rows that are dated in the past, some of which are superseded. */
+    private Input dated(Input input) {
+        return input instanceof Stated<?> row && ++statements % 2 == 0
+                ? row.statedAt(nowNs - statements % 7 * Times.NS_PER_DAY / 4)
+                : Stated.asEdit(input);
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
+import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
@@ -77,15 +78,16 @@ class MarkGateTest {
     void aFileOfConfirmationsThatIsLoadedAgainTrustsNoLaterJump() {
         String holder = market.open("rules", "HAND=10");
         market.tick("HAND=35");
-        market.save(fromFile("profit warning"));
-        assertThat(market.desk.send(fromFile("profit warning"))).isEqualTo(Outcome.SAVED);
+        Input file = new PriceConfirmation("HAND", "desk", "profit warning", market.nowS * SECOND);
+        market.save(file);
 
         market.tick("HAND=3500");
         market.desk.restart();
-        assertThat(market.desk.refusal(fromFile("profit warning"))).contains("same words");
+        assertThat(market.desk.send(file)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(market.desk.refusal(fromFile("profit warning"))).contains("stated_at");
         assertThat(feed.doubts(holder)).containsExactly(SUSPECT_MARK);
 
-        market.save(fromFile("takeover"));
+        market.save(new PriceConfirmation("HAND", "desk", "profit warning", market.nowS * SECOND));
         assertThat(feed.doubts(holder)).isEmpty();
     }
 
@@ -93,12 +95,12 @@ class MarkGateTest {
     void anOverrideHidesNoMisprintFromAnOldConfirmation() {
         String holder = market.open("rules", "CALL=10");
         feed.play("CALL=60");
-        market.save(new PriceConfirmation("CALL", "desk", "takeover", market.nowS * SECOND, true));
+        market.save(new PriceConfirmation("CALL", "desk", "takeover", market.nowS * SECOND));
         feed.play("CALL=400");
         market.save(new PriceOverride("CALL", Desk.price("60"), "kim", "misprint", market.nowS * SECOND));
 
         assertThat(market.desk.refusal(new PriceConfirmation("CALL", "desk", "takeover", ++market.nowS * SECOND, true)))
-                .contains("same words");
+                .contains("stated_at");
         market.save(new PriceRelease("CALL", "kim", "end of day"));
         assertThat(feed.doubts(holder)).containsExactly(SUSPECT_MARK);
     }

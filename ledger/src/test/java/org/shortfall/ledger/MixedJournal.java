@@ -40,6 +40,7 @@ import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Side;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
@@ -104,7 +105,8 @@ public final class MixedJournal {
         } else if (draw < 14 || bodies.isEmpty()) {
             List<Input> inputs = some(this::record);
             records.addAll(inputs);
-            return new Records(random.nextLong(), inputs);
+            return new Records(
+                    random.nextLong(), inputs.stream().map(Stated::asEdit).toList());
         }
         return draw < 19 ? epoch() : pick(bodies);
     }

@@ -12,19 +12,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Version;
 
-/** Outdated terms that reach a holder under another name: by a change of symbol, a merger, or another member of its class. */
+/** Under version 5, outdated terms that reach a holder under another name: by a change of symbol, a merger, or another member of its class. */
 class OldTermsOfOthersTest {
     private static final String YESTERDAY = "X kind=stock price=50 long_rate=0.25";
     private static final String INDEX = "I kind=index price=500 group=G offset=0.9 move_down=0.06 long_rate=0.25";
 
-    private final Desk desk = new Desk(terms(YESTERDAY), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
+    private final Desk desk =
+            new Desk(Version.V5, terms(YESTERDAY), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
 
     @ParameterizedTest
     @ValueSource(strings = {"ISIN", "NEW"})
@@ -156,19 +157,8 @@ class OldTermsOfOthersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an old row that takes the member which states a group out of its class flags only its new class",
-            withExceptions = AssertionError.class)
-    void aClassThatLosesItsGroupToAnOldRowIsFlagged() {
-        String old = "Y kind=stock price=10 class=Y group=G offset=0.9";
-        save(old, "Y class=X", old);
-
-        assertFlagged();
-    }
-
-    @Test
     void everyShardFlagsAClassAndAMerger() {
-        ShardPair shards = new ShardPair();
+        ShardPair shards = new ShardPair(Version.V5);
         shards.decide(10, terms(INDEX), terms("X class=I"), terms("I offset=0.1"), terms(INDEX));
         assertBoth(shards, true);
         shards.decide(20, terms("I offset=0.1"));

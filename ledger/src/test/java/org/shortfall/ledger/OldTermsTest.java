@@ -6,7 +6,6 @@ import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Rows.terms;
 import static org.shortfall.model.Outcome.DUPLICATE;
-import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Decimals;
@@ -29,12 +27,14 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
+import org.shortfall.model.Version;
 
-/** Rows that go back to earlier terms. Each is applied, and those that may be an old file's are flagged. */
+/** Under version 5, rows that go back to earlier terms. Each is applied, and those that may be an old file's are flagged. */
 class OldTermsTest {
     private static final String YESTERDAY = "X kind=stock price=50 long_rate=0.25";
 
-    private final Desk desk = new Desk(terms(YESTERDAY), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
+    private final Desk desk =
+            new Desk(Version.V5, terms(YESTERDAY), account("A", 0), new OpeningPosition("A", "", "X", 1_000));
 
     @ParameterizedTest
     @ValueSource(
@@ -316,7 +316,7 @@ class OldTermsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void everyShardHasTheFlagAndLosesIt(boolean hasSplit) {
-        ShardPair shards = new ShardPair();
+        ShardPair shards = new ShardPair(Version.V5);
         Input old = terms("X kind=stock price=100 long_rate=0.25");
         shards.decide(10, old, terms("X long_rate=0.5"));
         if (hasSplit) {
@@ -332,26 +332,6 @@ class OldTermsTest {
         shards.decide(40, terms("X long_rate=0.5"));
         shards.carry();
         assertThat(doubts(shards.second, "A")).doesNotContain(OLD_TERMS);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an old row that only changes terms is taken for a change back to them",
-            withExceptions = AssertionError.class)
-    void anOldChangeIsNoticedToo() {
-        save("X long_rate=0.3", "X long_rate=0.5");
-
-        assertThat(desk.send(terms("X long_rate=0.3")) == REFUSED
-                        || !doubts(desk, "A").isEmpty())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "two days' files of 60,000 instruments crowd out a size that moved in proportion to its price",
-            withExceptions = AssertionError.class)
-    void aLargeDailyFileCrowdsOutNoPastSize() {
-        assertThat(doubtsOfAnOldSizeAfterFilesOf(60_000)).contains(OLD_TERMS);
     }
 
     @Test

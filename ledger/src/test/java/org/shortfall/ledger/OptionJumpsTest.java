@@ -32,7 +32,7 @@ class OptionJumpsTest {
     private static final String STOCK = "X kind=stock price=500";
     private static final String INDEX = "X kind=index price=500";
     private static final String PUT = "OPT kind=put price=30 underlying=X strike=500 expiry=2027-03-19";
-    private static final String CHEAP_PUT = "OPT kind=put price=2 underlying=X strike=490 expiry=2027-03-19";
+    private static final String CHEAP_PUT = "OPT kind=put price=2 underlying=X strike=490 expiry=2027-03-19 settles=pm";
 
     private PortfolioDesk market = new PortfolioDesk(STOCK, PUT);
     private String holder = market.open("rules", "OPT=-100");

@@ -80,7 +80,7 @@ class OptionSettlementTest {
 
     @Test
     void anIndexMayHaveBeenFixedInTheMorningAndHaveMovedSince() {
-        Desk desk = desk("index", "110", "");
+        Desk desk = desk("index", "110", " settles=am");
         desk.tick("X", "118", CLOSE);
         desk.tick("X", "114", CLOSE + DAY);
 

@@ -103,7 +103,7 @@ class OrderPropertyCasesTest {
 
         assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
         desk.tick(osi("X", "60"), "1.5", 60);
-        save(new PriceConfirmation(osi("X", "60"), "kim", "priced again", 100 * SECOND, true));
+        save(new PriceConfirmation(osi("X", "60"), "kim", "priced again", 100 * SECOND));
         assertThat(doubts(desk, "A")).isEmpty();
     }
 

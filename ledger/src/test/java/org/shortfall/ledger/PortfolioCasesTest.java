@@ -37,7 +37,8 @@ class PortfolioCasesTest {
         }) {
             market.define(
                     "%1$s-%2$s%3$s kind=%2$s underlying=%1$s strike=%3$s price=%4$s multiplier=100 expiry=2007-04-21"
-                            .formatted((Object[]) option.split(" ", -1)));
+                                    .formatted((Object[]) option.split(" ", -1))
+                            + (option.startsWith("SPX") ? " settles=am" : ""));
         }
         return market;
     }

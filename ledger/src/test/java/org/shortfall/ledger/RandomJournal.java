@@ -21,6 +21,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
@@ -65,7 +66,11 @@ public final class RandomJournal {
             return new Item(Inputs.openings(openings), openings);
         } else if (draw < 12) {
             List<Input> inputs = some(this::record);
-            return new Item(new Records(random.nextLong(), inputs), inputs);
+            return new Item(
+                    new Records(
+                            random.nextLong(),
+                            inputs.stream().map(Stated::asEdit).toList()),
+                    inputs);
         } else if (draw < 18) {
             return new Item(epoch(), List.of());
         }

@@ -11,7 +11,6 @@ import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
 import static org.shortfall.model.Reason.Cause.OLD_TERMS;
-import static org.shortfall.model.Reason.Cause.SUSPECT_MARK;
 import static org.shortfall.model.Reason.Cause.UNCHECKED_REPEAT;
 
 import java.util.List;
@@ -24,7 +23,6 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
-import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -103,36 +101,6 @@ class ResentAfterUpgradeTest {
         desk.send(Rows.terms("Z kind=stock price=11 long_rate=0.25"));
 
         assertThat(doubts(desk, "B")).doesNotContain(OLD_TERMS);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "other terms than rates that were replaced before version 5 come back with an old file",
-            withExceptions = AssertionError.class)
-    void otherReplacedTermsStayReplaced() {
-        Input file = Rows.terms("X kind=stock price=100 liquid_quantity=900");
-        desk.send(file);
-        desk.send(Rows.terms("X liquid_quantity=9"));
-        upgrade();
-
-        desk.send(file);
-
-        assertThat(doubts(desk, "A")).contains(OLD_TERMS);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a row of confirmations from before version 5 counts once more",
-            withExceptions = AssertionError.class)
-    void aConfirmationCountsOnce() {
-        desk.tick("X", "10", 10);
-        desk.send(new PriceConfirmation("X", "kim", "news", 20 * SECOND));
-        upgrade();
-        desk.tick("X", "100", 200);
-
-        desk.send(new PriceConfirmation("X", "kim", "news", 210 * SECOND, true));
-
-        assertThat(doubts(desk, "A")).contains(SUSPECT_MARK);
     }
 
     @Test

@@ -14,12 +14,14 @@ import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Timed;
 import org.shortfall.storage.identities.IdentityStore;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
@@ -175,7 +177,22 @@ public final class Rig implements LedgerListener {
     }
 
     static ByteBuffer bytes(Body body) {
-        return ByteBuffer.wrap(body.encode());
+        return ByteBuffer.wrap(asEdits(body).encode());
+    }
+
+    /** Each input that sets a value and has no time is an edit, as it would be in a Java call of its own. */
+    private static Body asEdits(Body body) {
+        return switch (body) {
+            case Timed timed -> new Timed(timed.timeNs(), asEdits(timed.body()));
+            case Records it ->
+                new Records(
+                        it.requestId(),
+                        it.stamp(),
+                        it.toCarry(),
+                        it.inputs().stream().map(Stated::asEdit).toList(),
+                        it.turnedDown());
+            default -> body;
+        };
     }
 
     /** Follows the body up as a node does, if it lets deliveries be booked. */

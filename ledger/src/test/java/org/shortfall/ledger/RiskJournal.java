@@ -9,6 +9,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
@@ -26,7 +27,11 @@ public final class RiskJournal {
         List<Body> journal = new ArrayList<>(MixedJournal.of(seed, bodies - bodies / 10));
         while (journal.size() < bodies) {
             int at = extra.random.nextInt(bodies / 10, journal.size());
-            journal.add(at, new Records(extra.random.nextLong(), extra.inputs(at)));
+            journal.add(
+                    at,
+                    new Records(
+                            extra.random.nextLong(),
+                            extra.inputs(at).stream().map(Stated::asEdit).toList()));
         }
         return journal;
     }

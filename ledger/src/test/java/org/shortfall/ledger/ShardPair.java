@@ -10,18 +10,29 @@ import java.util.List;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Delivered;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
 /** The deciding shard and another, alike: A holds the stock X, and O its call C. Times are in seconds. */
 final class ShardPair {
-    final Desk first = shard();
-    final Desk second = shard();
+    final Desk first;
+    final Desk second;
     private long requests;
 
-    private static Desk shard() {
+    ShardPair() {
+        this(Version.CURRENT);
+    }
+
+    ShardPair(Version version) {
+        first = shard(version);
+        second = shard(version);
+    }
+
+    private static Desk shard(Version version) {
         return new Desk(
+                version,
                 stock("X", 100),
                 call("C", "90", "12"),
                 new Tick("X", price("100"), SECOND),

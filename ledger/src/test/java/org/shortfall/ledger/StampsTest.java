@@ -38,7 +38,7 @@ class StampsTest {
     private long requests;
 
     static Stream<List<Input>> earlierAndLater() {
-        PriceOverride override = new PriceOverride("X", 50 * ONE, "ops", "bad print", 1);
+        PriceOverride override = new PriceOverride("X", 50 * ONE, "ops", "bad print", 0);
         PriceRelease release = new PriceRelease("X", "ops", "feed corrected");
         return Stream.of(
                 List.of(override, release),

@@ -13,7 +13,6 @@ import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
-import static org.shortfall.model.Reason.Cause.OLD_TERMS;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
-import org.shortfall.model.Input;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
@@ -42,8 +40,7 @@ import org.shortfall.model.Tick;
 class StockMergerTest {
     private static final Split RATIO = split(1, 8381, 10_000, 20, 20);
     private static final Dividend DIVIDEND = new Dividend("actions", 2, "BUYER", price("0.25"), 10 * SECOND);
-    private static final SymbolChange MERGER = new SymbolChange("X", "BUYER");
-    private static final Input BUYERS_RATE = Rows.terms("BUYER long_rate=0.25");
+    private static final SymbolChange MERGER = new SymbolChange("X", "BUYER", 0, SymbolChange.Type.MERGER);
 
     private final Desk desk = new Desk(
             stock("X", 84),
@@ -131,8 +128,6 @@ class StockMergerTest {
         desk.tick("X", "100", 1);
 
         desk.send(MERGER);
-        assertThat(doubts(desk, "B")).containsExactly(OLD_TERMS);
-        desk.send(BUYERS_RATE);
 
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
         assertThat(doubts(desk, "B")).isEmpty();
@@ -190,9 +185,9 @@ class StockMergerTest {
 
     @Test
     void withNoRatioAndNoSignOfAMergerMarksThatDifferFlagTheHolders() {
-        assertThat(desk.send(MERGER)).isEqualTo(SAVED);
-        assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT, OLD_TERMS);
-        desk.send(BUYERS_RATE);
+        desk.send(Rows.terms("BUYER long_rate=1"));
+
+        assertThat(desk.send(new SymbolChange("X", "BUYER"))).isEqualTo(SAVED);
 
         assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
         assertThat(doubts(desk, "B")).isEmpty();

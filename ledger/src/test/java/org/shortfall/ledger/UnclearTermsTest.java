@@ -17,6 +17,8 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** Terms that are sound by themselves, and doubtful beside those that the shard has. */
 class UnclearTermsTest {
@@ -40,31 +42,52 @@ class UnclearTermsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "'', '', REFUSED",
-        "'', settles=pm, REFUSED",
-        "settles=pm, '', REFUSED",
-        "settles=pm, settles=pm, SAVED",
-        "'', settles=am, SAVED"
+        "OPT1, expiry=2027-03-19, REFUSED",
+        "710045, expiry=2027-03-26, REFUSED",
+        "DJX270319C00400000, expiry=2027-03-19, REFUSED",
+        "OPT1, expiry=2027-03-19 settles=pm, SAVED",
+        "DJX270319C00400000, settles=am, SAVED",
+        "SPX270319C00400000, expiry=2027-03-19, SAVED",
+        "SPXW270319C00400000, expiry=2027-03-19, SAVED"
     })
-    void twoRootsOfOneDayOnAnIndexSayWhenTheySettle(String first, String second, Outcome outcome) {
-        desk.send(terms("DJX kind=index price=400"));
-        desk.send(terms("DJX270319C00410000 kind=call price=5 underlying=DJX strike=410 %s"
-                .formatted(first)
-                .strip()));
+    void anIndexOptionSaysWhenItSettlesUnlessItsRootDoes(String name, String more, Outcome outcome) {
+        desk.send(terms("I kind=index price=400"));
 
-        assertThat(desk.send(terms("DJXW270319C00400000 kind=call price=5 underlying=DJX strike=400 %s"
-                        .formatted(second)
-                        .strip())))
+        assertThat(desk.send(terms(name + " kind=call price=5 underlying=I strike=400 " + more)))
                 .isEqualTo(outcome);
     }
 
     @Test
-    void soDoOptionsWhoseNamesHaveNoRoots() {
-        desk.send(terms("DJX kind=index price=400"));
-        desk.send(terms("MONTHLY kind=call price=5 underlying=DJX strike=410 expiry=2027-03-19"));
+    void soDoesOneThatGetsItsExpiryLater() {
+        desk.rig.apply(terms("I kind=index price=400"), terms("OPT kind=call price=5 underlying=I strike=400"));
 
-        assertThat(desk.send(terms("WEEKLY kind=call price=5 underlying=DJX strike=400 expiry=2027-03-19")))
-                .isEqualTo(REFUSED);
+        assertThat(desk.refusal(terms("OPT expiry=2027-03-19"))).contains("OPT", "needs settles");
+        assertThat(desk.send(terms("OPT expiry=2027-03-19 settles=am"))).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void oneThatCameBeforeItsIndexFlagsItsHoldersUntilItSays() {
+        desk.rig.apply(
+                terms("OPT kind=call price=5 underlying=I strike=400 expiry=2027-03-19"),
+                terms("I kind=index price=400"),
+                new OpeningPosition("A", "", "OPT", 1));
+        restart(desk);
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.UNADJUSTED_OPTION);
+
+        desk.send(terms("OPT settles=pm"));
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DJX-C400 strike=400, SAVED", "DJXW-C400 strike=400, REFUSED", "DJX-C410-W strike=410, REFUSED"})
+    void version5AskedOnlyIfTheNamesSuggestedTwoSeries(String second, Outcome outcome) {
+        String more = " kind=call price=5 underlying=DJX expiry=2027-03-19";
+        Desk old = new Desk(Version.V5, terms("DJX kind=index price=400"), terms("DJX-C410 strike=410" + more));
+
+        assertThat(old.send(terms(second + more))).isEqualTo(outcome);
+        old.rig.apply(new Activation(Version.V6));
+        assertThat(old.send(terms("DJX-C410 strike=410" + more))).isEqualTo(Outcome.DUPLICATE);
     }
 
     @Test
@@ -102,50 +125,20 @@ class UnclearTermsTest {
                 10,
                 terms("OIL kind=future price=70 multiplier=1000 contract_margin=5000"),
                 terms("OILC kind=call price=2 underlying=OIL strike=70 expiry=2040-01-20"),
-                new PriceConfirmation("OIL", "kim", "the price is right", 10 * Desk.SECOND, true));
+                new PriceConfirmation("OIL", "kim", "the price is right", 10 * Desk.SECOND));
         shards.carry();
         shards.second.send(new OpeningPosition("A", "", "OILC", 10));
 
-        shards.decide(20, new PriceConfirmation("OIL", "kim", "the price is right", 20 * Desk.SECOND, true));
+        shards.decide(
+                20,
+                new PriceConfirmation("OIL", "kim", "the price is right", 10 * Desk.SECOND),
+                new PriceConfirmation("OIL", "kim", "the price is right", 20 * Desk.SECOND, true));
         shards.carry();
         assertThat(doubts(shards.second, "A")).containsExactly(Reason.Cause.OPENED_PREMIUM);
 
-        shards.decide(30, new PriceConfirmation("OIL", "kim", "premiums are paid", 30 * Desk.SECOND, true));
+        shards.decide(30, new PriceConfirmation("OIL", "kim", "premiums are paid", 30 * Desk.SECOND));
         shards.carry();
         assertThat(doubts(shards.second, "A")).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "DJX-C410, DJX-C400 strike=400, 19, SAVED",
-        "DJX-C410, DJXW-C400 strike=400, 19, REFUSED",
-        "DJX-C410, DJXW-C400 strike=400, 18, REFUSED",
-        "DJX-C410, DJXW-C400 strike=400, 26, SAVED",
-        "DJX-C410, DJXW-C400 strike=400 settles=am, 19, REFUSED",
-        "DJX-C410 settles=am, DJXW-C400 strike=400 settles=pm, 19, SAVED",
-        "DJX-C410, DJX-C410-W strike=410, 19, REFUSED",
-        "710045, 710046 strike=400, 19, SAVED",
-        "710045, 710046 strike=410, 19, REFUSED",
-        "710045, W710046 strike=400, 19, REFUSED"
-    })
-    void namesShowWhetherAnIndexsOptionsAreOfOneSeries(String first, String second, int day, Outcome outcome) {
-        String more = " kind=call price=5 underlying=DJX expiry=2027-03-" + day;
-        desk.send(terms("DJX kind=index price=400"));
-        desk.send(terms(first + " strike=410" + more));
-
-        assertThat(desk.send(terms(second + more))).isEqualTo(outcome);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "index options of two series whose names begin alike are all taken to settle in the afternoon",
-            withExceptions = AssertionError.class)
-    void soDoSerialNumbersAfterOneWord() {
-        desk.send(terms("DJX kind=index price=400"));
-        desk.send(terms("OPT1 kind=call price=5 underlying=DJX strike=410 expiry=2027-03-19"));
-
-        assertThat(desk.send(terms("OPT2 kind=call price=5 underlying=DJX strike=400 expiry=2027-03-19")))
-                .isEqualTo(REFUSED);
     }
 
     @ParameterizedTest
@@ -206,22 +199,5 @@ class UnclearTermsTest {
 
         desk.send(terms(cure));
         assertThat(doubts(desk, "A")).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "LONG, expiry=2027-03-19, REFUSED",
-        "DJX270319C00400000, expiry=2027-03-19, REFUSED",
-        "LONG, expiry=2027-03-19 settles=pm, SAVED",
-        "LONG, expiry=2027-03-26, SAVED",
-        "DJXW270319C00400000, expiry=2027-03-19, SAVED"
-    })
-    void besideAMorningsIndexOptionAnotherOfItsDaySaysWhenItSettles(String name, String more, Outcome outcome) {
-        desk.send(terms("DJX kind=index price=400"));
-        assertThat(desk.send(terms("DJX270319C00410000 kind=call price=5 underlying=DJX strike=410 settles=am")))
-                .isNotEqualTo(REFUSED);
-
-        assertThat(desk.send(terms(name + " kind=call price=5 underlying=DJX strike=400 " + more)))
-                .isEqualTo(outcome);
     }
 }

@@ -12,7 +12,9 @@ public record Account(
         String account,
         Method method,
         BigDecimal cash,
-        @Added @Nullable Long houseMultiplier) implements Input.ForAccount {
+        @Added @Nullable Long houseMultiplier,
+        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        implements Input.ForAccount, Stated<Account> {
     public Account {
         Limits.name("account", account);
         cash = Limits.amount("cash", cash);
@@ -23,5 +25,14 @@ public record Account(
 
     public Account(String account, Method method, BigDecimal cash) {
         this(account, method, cash, null);
+    }
+
+    public Account(String account, Method method, BigDecimal cash, @Nullable Long houseMultiplier) {
+        this(account, method, cash, houseMultiplier, UNDATED);
+    }
+
+    @Override
+    public Account statedAt(long timeNs) {
+        return new Account(account, method, cash, houseMultiplier, timeNs);
     }
 }

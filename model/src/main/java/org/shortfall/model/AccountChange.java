@@ -14,7 +14,9 @@ public record AccountChange(
         String account,
         @Nullable Method method,
         @Nullable BigDecimal cash,
-        @Added @Nullable Long houseMultiplier) implements Input.ForAccount {
+        @Added @Nullable Long houseMultiplier,
+        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        implements Input.ForAccount, Stated<AccountChange> {
     public AccountChange {
         Limits.name("account", account);
         cash = cash == null ? null : Limits.amount("cash", cash);
@@ -25,6 +27,16 @@ public record AccountChange(
 
     public AccountChange(String account, @Nullable Method method, @Nullable BigDecimal cash) {
         this(account, method, cash, null);
+    }
+
+    public AccountChange(
+            String account, @Nullable Method method, @Nullable BigDecimal cash, @Nullable Long houseMultiplier) {
+        this(account, method, cash, houseMultiplier, UNDATED);
+    }
+
+    @Override
+    public AccountChange statedAt(long timeNs) {
+        return new AccountChange(account, method, cash, houseMultiplier, timeNs);
     }
 
     /** Takes the account's present method, which for a new one is {@link Method#RULES}. */

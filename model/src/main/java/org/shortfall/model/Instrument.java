@@ -28,8 +28,9 @@ public record Instrument(
         String currency,
         String feed,
         @Nullable Multiplier deliverable,
-        @Added @Nullable RiskTerms ownRisk)
-        implements Input.ForEveryShard {
+        @Added @Nullable RiskTerms ownRisk,
+        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        implements Input.ForEveryShard, Stated<Instrument> {
     public static final long ALWAYS_LIQUID = Long.MAX_VALUE;
     public static final String BASE_CURRENCY = "USD";
     public static final String MAIN_FEED = "main";
@@ -58,6 +59,40 @@ public record Instrument(
             throw new InvalidInputException(instrument + " is not an option, so it has no deliverable");
         }
         ownRisk = RiskTerms.orNull(ownRisk);
+    }
+
+    /** Terms with no time: see {@link Stated}. */
+    public Instrument(
+            String instrument,
+            Kind kind,
+            long price,
+            Multiplier exactMultiplier,
+            @Nullable String underlying,
+            long strike,
+            @Nullable LocalDate expiry,
+            long contractMargin,
+            Rates rates,
+            long liquidQuantity,
+            String currency,
+            String feed,
+            @Nullable Multiplier deliverable,
+            @Nullable RiskTerms ownRisk) {
+        this(
+                instrument,
+                kind,
+                price,
+                exactMultiplier,
+                underlying,
+                strike,
+                expiry,
+                contractMargin,
+                rates,
+                liquidQuantity,
+                currency,
+                feed,
+                deliverable,
+                ownRisk,
+                UNDATED);
     }
 
     /** An instrument that states no {@link RiskTerms}. */
@@ -131,6 +166,26 @@ public record Instrument(
         return Objects.requireNonNullElse(ownRisk, RiskTerms.NONE);
     }
 
+    @Override
+    public Instrument statedAt(long timeNs) {
+        return new Instrument(
+                instrument,
+                kind,
+                price,
+                exactMultiplier,
+                underlying,
+                strike,
+                expiry,
+                contractMargin,
+                rates,
+                liquidQuantity,
+                currency,
+                feed,
+                deliverable,
+                ownRisk,
+                timeNs);
+    }
+
     /** An option needs an expiry to be part of a spread. */
     public Instrument withExpiry(LocalDate date) {
         return InstrumentChange.ofExpiry(instrument, date).applyTo(this, _ -> null);
@@ -190,7 +245,8 @@ public record Instrument(
                 currency,
                 feed,
                 kind.isOption() ? delivers : null,
-                ownRisk);
+                ownRisk,
+                statedAtNs);
     }
 
     private Instrument restated(String name, Rates newRates, String newFeed, @Nullable RiskTerms risk) {
@@ -208,7 +264,8 @@ public record Instrument(
                 currency,
                 newFeed,
                 deliverable,
-                risk);
+                risk,
+                statedAtNs);
     }
 
     public static Instrument stock(String name, long price) {

@@ -24,8 +24,9 @@ public record InstrumentChange(
         @Nullable String currency,
         @Nullable String feed,
         @Nullable Multiplier deliverable,
-        @Added @Nullable RiskTerms ownRisk)
-        implements Input.ForEveryShard {
+        @Added @Nullable RiskTerms ownRisk,
+        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        implements Input.ForEveryShard, Stated<InstrumentChange> {
     private static final long OPTION_MULTIPLIER = 100;
 
     public InstrumentChange {
@@ -38,6 +39,80 @@ public record InstrumentChange(
         Limits.name("currency", or(currency, Instrument.BASE_CURRENCY));
         Limits.name("feed", or(feed, Instrument.MAIN_FEED));
         ownRisk = RiskTerms.orNull(ownRisk);
+    }
+
+    /** A change with no time: see {@link Stated}. */
+    public InstrumentChange(
+            String instrument,
+            @Nullable Kind kind,
+            @Nullable Long price,
+            @Nullable Multiplier multiplier,
+            @Nullable String underlying,
+            @Nullable Long strike,
+            @Nullable LocalDate expiry,
+            @Nullable Long contractMargin,
+            RatesChange rates,
+            @Nullable Long liquidQuantity,
+            @Nullable String currency,
+            @Nullable String feed,
+            @Nullable Multiplier deliverable,
+            @Nullable RiskTerms ownRisk) {
+        this(
+                instrument,
+                kind,
+                price,
+                multiplier,
+                underlying,
+                strike,
+                expiry,
+                contractMargin,
+                rates,
+                liquidQuantity,
+                currency,
+                feed,
+                deliverable,
+                ownRisk,
+                UNDATED);
+    }
+
+    @Override
+    public InstrumentChange statedAt(long timeNs) {
+        return new InstrumentChange(
+                instrument,
+                kind,
+                price,
+                multiplier,
+                underlying,
+                strike,
+                expiry,
+                contractMargin,
+                rates,
+                liquidQuantity,
+                currency,
+                feed,
+                deliverable,
+                ownRisk,
+                timeNs);
+    }
+
+    /** The row that states all that these terms have. Applied to no instrument, it gives them again. */
+    public static InstrumentChange of(Instrument terms) {
+        return new InstrumentChange(
+                terms.instrument(),
+                terms.kind(),
+                terms.price(),
+                terms.exactMultiplier(),
+                terms.underlying(),
+                terms.strike(),
+                terms.expiry(),
+                terms.contractMargin(),
+                terms.rates().stated(),
+                terms.liquidQuantity(),
+                terms.currency(),
+                terms.feed(),
+                terms.deliverable(),
+                terms.ownRisk(),
+                terms.statedAtNs());
     }
 
     public RiskTerms risk() {
@@ -75,7 +150,8 @@ public record InstrumentChange(
                 either(later.currency, currency),
                 either(later.feed, feed),
                 either(later.deliverable, deliverable),
-                risk().then(later.risk()));
+                risk().then(later.risk()),
+                later.statedAtOr(statedAtNs));
     }
 
     /**
@@ -100,7 +176,12 @@ public record InstrumentChange(
                 or(currency, base.currency()),
                 or(feed, base.feed()),
                 either(deliverable, base.deliverable()),
-                base.risk().then(risk()));
+                base.risk().then(risk()),
+                statedAtOr(base.statedAtNs()));
+    }
+
+    private long statedAtOr(long earlierNs) {
+        return statedAtNs == UNDATED ? earlierNs : statedAtNs;
     }
 
     private static boolean isLike(Kind one, Kind other) {

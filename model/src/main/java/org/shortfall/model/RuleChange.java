@@ -14,6 +14,11 @@ public enum RuleChange {
     // Version 6.
     // Reference data.
     CONTRACT_TERMS(V6, "An instrument may state its exercise style, its time of expiry and how long it may be quiet."),
+    LATEST_STATEMENT_STANDS(
+            V6, "Of two statements of a term, a vector or an override the later stands, and a change needs its time."),
+    RENAMES_AND_MERGERS(
+            V6, "A change of symbol onto a stock with other terms states whether it is a rename or a merger."),
+    INDEX_OPTIONS_STATE_SETTLEMENT(V6, "An index option states when it settles, unless its root is a known one."),
 
     // Cash, dividends and settlements.
 

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 public record Scenarios(
         String instrument,
         List<Long> gains,
-        @Added @Nullable Long underlyingPrice) implements Input.ForEveryShard {
+        @Added @Nullable Long underlyingPrice,
+        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        implements Input.ForEveryShard, Stated<Scenarios> {
     public static final int POINTS = 10;
 
     public Scenarios {
@@ -27,5 +29,14 @@ public record Scenarios(
     /** A vector with no price, which a shard refuses from version 5. */
     public Scenarios(String instrument, List<Long> gains) {
         this(instrument, gains, null);
+    }
+
+    public Scenarios(String instrument, List<Long> gains, @Nullable Long underlyingPrice) {
+        this(instrument, gains, underlyingPrice, UNDATED);
+    }
+
+    @Override
+    public Scenarios statedAt(long timeNs) {
+        return new Scenarios(instrument, gains, underlyingPrice, timeNs);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.naming.OsiSymbol;
 
 /**
  * The rules that an input must keep, beyond the limits that its constructor checks. The client applies those about
@@ -215,6 +216,29 @@ public final class Validator {
                         || given.kind() == Kind.FUTURE
                         || given.risk().expiresAtNs() == null,
                 name + " is neither an option nor a future, so it has no expires_at");
+    }
+
+    /**
+     * An index's options of one day may settle at both ends of it, and a morning's long must not cover an afternoon's short.
+     *
+     * @param old null for a new instrument. An option that an earlier release took without the term may keep its expiry
+     */
+    public static void settlementTime(Instrument given, @Nullable Instrument old, @Nullable Instrument underlying) {
+        require(
+                !lacksSettlementTime(given, underlying) || (old != null && lacksSettlementTime(old, underlying)),
+                given.instrument()
+                        + " is an option on an index, so it needs settles: am if it settles on the morning's opening prices, or else pm");
+    }
+
+    public static boolean lacksSettlementTime(Instrument terms, @Nullable Instrument underlying) {
+        if (!terms.kind().isOption()
+                || underlying == null
+                || underlying.kind() != Kind.INDEX
+                || terms.risk().settles() != null) {
+            return false;
+        }
+        OsiSymbol symbol = OsiSymbol.parse(terms.instrument());
+        return symbol == null ? terms.expiry() != null : !symbol.impliesSettlementTime();
     }
 
     public static void scenarios(String name, Kind kind) {

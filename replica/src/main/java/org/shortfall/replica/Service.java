@@ -17,6 +17,8 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Report;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
@@ -102,7 +104,7 @@ record Service(
                     "this node is catching up, or is cut off from a majority, and takes no inputs"));
             return;
         }
-        Body body = VersionGate.fitted(given, ledger.version());
+        Body body = VersionGate.fitted(isWhole ? withEditMarked(given, ledger) : given, ledger.version());
         Failure tooEarly = VersionGate.refusalOf(body, ledger.version());
         Failure refusal = tooEarly != null ? tooEarly : room.refusalOf(body, ledger);
         if (refusal != null) {
@@ -121,6 +123,20 @@ record Service(
                     (objections.isEmpty() ? Optional.of(call) : prepare.get())
                             .ifPresent(vetted -> stages.sequencer().execute(() -> repeats.add(vetted)));
                 }));
+    }
+
+    /** A call with one input is one edit, from a client of any release. The shard dates it by the stamp that all its copies share. */
+    private static Body withEditMarked(Body wholeCall, Ledger ledger) {
+        return wholeCall instanceof Records records
+                        && records.inputCount() == 1
+                        && ledger.version().has(RuleChange.LATEST_STATEMENT_STANDS)
+                ? new Records(
+                        records.requestId(),
+                        records.stamp(),
+                        records.toCarry(),
+                        List.of(Stated.asEdit(records.inputs().getFirst())),
+                        records.turnedDown())
+                : wholeCall;
     }
 
     /** Empty if it has refused the body. */

@@ -24,6 +24,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
+import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
 import org.shortfall.model.naming.Claims;
@@ -341,6 +342,9 @@ final class QualifiedRow implements Fields {
     public long timeNsOrNow(String column) {
         if (column.equals("fill_time")) {
             return RowTime.in(row, column).timeNs();
+        } else if (column.equals(Stated.COLUMN)) {
+            RowTime stated = RowTime.in(row, column);
+            return stated.hasTimeOfDay() ? stated.timeNs() : stated.earliestNs();
         } else if (!column.equals("time")) {
             if (!row.has(column)) {
                 notes.accept("Rows with no " + column + " time were dated now.");

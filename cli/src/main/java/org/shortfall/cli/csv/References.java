@@ -38,12 +38,14 @@ final class References {
     /** Looking a name up in the map misses the processor's cache four times, which a count of rows is not worth. */
     private final LongHashSet nameHashes = new LongHashSet();
 
+    private final Map<String, Instrument> inCluster;
     private final Set<String> futures = new HashSet<>();
     private final Set<String> indexes = new HashSet<>();
     private final Map<String, Set<String>> stocksByClass = new HashMap<>();
 
     References(Collection<Instrument> defined) {
         defined.forEach(this::define);
+        inCluster = new HashMap<>(instruments);
     }
 
     /** A row that is wrong is left out, for {@link #check} to refuse. */
@@ -164,6 +166,8 @@ final class References {
                 instrument,
                 instruments.getOrDefault(instrument.instrument(), instrument).kind());
         checkClass(change.risk().riskClass());
+        Validator.settlementTime(
+                instrument, inCluster.get(instrument.instrument()), instruments.get(instrument.underlying()));
         // By another interface these would wait in suspense, but a file has no later row to wait for.
         if (instrument.kind().isOption()
                 && change.underlying() != null

@@ -491,7 +491,7 @@ paths:
   /v1/confirmations:
     post:
       operationId: confirmPrices
-      summary: "Trust suspect marks, unless they jump again after the request is received (role admin)"
+      summary: "Trust suspect marks, unless they jumped after stated_at (role admin)"
       parameters:
         - $ref: "#/components/parameters/after"
       requestBody:
@@ -988,6 +988,10 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         new_symbol: {$ref: "#/components/schemas/Name"}
         effective: {type: string, format: date-time}
+        type:
+          type: string
+          enum: [rename, merger]
+          description: Needed if the new symbol is defined as a stock of its own, with other terms
     Alias:
       type: object
       additionalProperties: false
@@ -1035,6 +1039,7 @@ components:
         price: {$ref: "#/components/schemas/Decimal"}
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
+        stated_at: {$ref: "#/components/schemas/StatedAt"}
     UnbookedReport:
       type: object
       additionalProperties: false
@@ -1077,6 +1082,13 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
+        stated_at: {$ref: "#/components/schemas/StatedAt"}
+    StatedAt:
+      type: string
+      format: date-time
+      description: >-
+        The time as of which the row is right. A row needs it to change what is stored, and a confirmation always does.
+        The latest statement of each field stands, so keep the time when sending a row again
     Actions:
       type: object
       allOf: [{$ref: "#/components/schemas/Envelope"}]
@@ -1172,6 +1184,7 @@ components:
         method: {type: string, enum: [rules, portfolio]}
         cash: {$ref: "#/components/schemas/Decimal"}
         house_multiplier: {$ref: "#/components/schemas/Decimal"}
+        stated_at: {$ref: "#/components/schemas/StatedAt"}
         as_of: {type: string, format: date-time, description: "The cut-off of the account's opening"}
     Position:
       type: object
@@ -1269,6 +1282,7 @@ components:
         underlying_price:
           $ref: "#/components/schemas/Decimal"
           description: The underlying's price that the gains are from. A row without it is refused
+        stated_at: {$ref: "#/components/schemas/StatedAt"}
     Instrument:
       type: object
       additionalProperties: false
@@ -1300,12 +1314,13 @@ components:
         volatility: {$ref: "#/components/schemas/Decimal"}
         interest_rate: {$ref: "#/components/schemas/Decimal"}
         yield: {$ref: "#/components/schemas/Decimal"}
-        settles: {type: string, enum: [am, pm]}
+        settles: {type: string, enum: [am, pm], description: "Needed for an index option, unless its OSI root implies it"}
         style: {type: string, enum: [american, european]}
         expires_at: {type: string, format: date-time}
         max_quiet: {$ref: "#/components/schemas/Decimal"}
         currency: {$ref: "#/components/schemas/Name"}
         feed: {$ref: "#/components/schemas/Name"}
+        stated_at: {$ref: "#/components/schemas/StatedAt"}
     Result:
       type: object
       required: [status]

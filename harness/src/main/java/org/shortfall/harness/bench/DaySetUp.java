@@ -51,7 +51,7 @@ final class DaySetUp {
             inputs.addAll(new DoubtsDay(workload).misprints(nowNs));
         }
         LocalDate today = LocalDate.ofInstant(Times.toInstant(nowNs), ZoneOffset.UTC);
-        inputs.addAll(TermsDay.of(workload, schedule).expiryDates(today));
+        inputs.addAll(TermsDay.of(workload, schedule).expiryDates(today, nowNs));
         if (!inputs.isEmpty() && part.leads(folder.config())) {
             try (ShortfallClient client =
                     ShortfallClient.open(ClientOptions.of(folder, part.site(), folder.adminToken()))) {

@@ -45,7 +45,7 @@ final class BenchCsvCommand extends Subcommand {
         write(
                 "instruments",
                 "instrument,kind,price,multiplier,underlying,strike,contract_margin,liquid_quantity,addon_rate,feed,"
-                        + "expiry,option_rate,move_down,move_up,class,group,offset,spread_margin",
+                        + "expiry,option_rate,move_down,move_up,class,group,offset,spread_margin,settles",
                 workload.instruments().definitions().map(BenchCsvCommand::cells));
         write(
                 "scenarios",
@@ -105,7 +105,8 @@ final class BenchCsvCommand extends Subcommand {
                 Objects.toString(risk.riskClass(), ""),
                 Objects.toString(risk.group(), ""),
                 risk.offset() == null ? "" : number(risk.offset()),
-                risk.spreadMargin() == null ? "" : number(risk.spreadMargin()));
+                risk.spreadMargin() == null ? "" : number(risk.spreadMargin()),
+                risk.settles() == null ? "" : lowerCase(risk.settles()));
     }
 
     private static Object unlessDefault(Rates rates, ToLongFunction<Rates> rate) {

@@ -27,7 +27,7 @@ final class TermsChanger extends Actor {
                     day.splits(
                             stage.run().sourceTimeNs(day.eventNs()),
                             stage.clock().wallNs()));
-            List<Input> changes = day.changes();
+            List<Input> changes = day.changes(stage.clock().wallNs());
             stage.clock().sleepUntil(day.eventNs());
             send(client, changes);
             send(client, confirmations(client, day));

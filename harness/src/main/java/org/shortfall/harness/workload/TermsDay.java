@@ -128,9 +128,10 @@ public final class TermsDay {
     }
 
     /** A loaded book lasts a month, so before the run some of its options are given this day as their last. */
-    public List<Input> expiryDates(LocalDate today) {
+    public List<Input> expiryDates(LocalDate today, long statedAtNs) {
         return expiring.stream()
-                .<Input>mapToObj(option -> InstrumentChange.ofExpiry(instruments.name(option), today))
+                .<Input>mapToObj(option -> InstrumentChange.ofExpiry(instruments.name(option), today)
+                        .statedAt(statedAtNs))
                 .toList();
     }
 
@@ -143,12 +144,14 @@ public final class TermsDay {
     }
 
     /** All the rest, which is sent at once. */
-    public List<Input> changes() {
+    public List<Input> changes(long statedAtNs) {
         WorkloadAccounts accounts = workload.accounts();
-        Stream<Input> rates = IntStream.range(0, instruments.stocks.count()).mapToObj(this::changeOf);
+        Stream<Input> rates = IntStream.range(0, instruments.stocks.count())
+                .mapToObj(stock -> changeOf(stock).statedAt(statedAtNs));
         Stream<Input> multipliers = IntStream.range(0, accounts.count())
                 .filter(account -> houseMultiplier(account) != Decimals.ONE)
-                .mapToObj(account -> new AccountChange(accounts.name(account), null, null, HOUSE_MULTIPLIER));
+                .mapToObj(
+                        account -> new AccountChange(accounts.name(account), null, null, HOUSE_MULTIPLIER, statedAtNs));
         Stream<Input> symbols = renamed.stream()
                 .mapToObj(stock -> new SymbolChange(instruments.name(stock), instruments.name(stock) + ".NEW"));
         Stream<Input> expiries = expiring.stream()

@@ -98,6 +98,7 @@ public enum Wording {
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),
     CONTRADICTS_SYMBOL("its right, strike or expiry is not that of its symbol: correct its terms"),
+    NEEDS_SETTLES("its underlying is an index, so state settles for it: am or pm"),
     SYMBOL_TAKEN("%s has its new symbol, and must be adjusted or renamed first"),
     ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
     ADJUSTED_AS("an adjustment was sent for %s, which was no longer its name by then: send it under the new name"),

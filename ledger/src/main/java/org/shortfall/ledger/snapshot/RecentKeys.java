@@ -44,6 +44,10 @@ public final class RecentKeys implements Section {
         return timesNs.size() > MOST ? timesNs.pollFirstEntry().getValue() : ABSENT;
     }
 
+    public void clear() {
+        timesNs.clear();
+    }
+
     /** Says whether it was there. */
     public boolean remove(long key) {
         return timesNs.remove(key) != null;

@@ -10,6 +10,7 @@ import org.shortfall.ledger.backoffice.bookings.Reports;
 import org.shortfall.ledger.backoffice.bookings.SendingOrder;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.Definitions;
+import org.shortfall.ledger.backoffice.definitions.LatestTerms;
 import org.shortfall.ledger.backoffice.definitions.Renamings;
 import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
 import org.shortfall.ledger.backoffice.firm.Acceptance;
@@ -153,8 +154,11 @@ public final class RecordsApplier {
             } else if (refused.get(i)) {
                 verdict = Verdict.refused(Records.REFUSED_BEFORE);
             } else {
-                verdict = acceptance.hasRoomFor(input) ? apply(input, subject, records.stamp()) : Propagation.FULL;
-                acceptance.add(input, verdict);
+                LatestTerms.Taken taken = acceptance.hasRoomFor(input)
+                        ? state.latestTerms.take(input, records.stamp(), rest -> apply(rest, subject, records.stamp()))
+                        : new LatestTerms.Taken(input, Propagation.FULL);
+                verdict = taken.verdict();
+                acceptance.add(taken.input(), verdict);
             }
             done.set(i, isKnownByRequest && verdict.outcome() != Outcome.REFUSED);
             refused.set(i, isRefusedForGood(input, verdict));
@@ -302,7 +306,7 @@ public final class RecordsApplier {
                 case Split split -> state.undated.judged(split, state.splits.take(split));
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
                 case DisputedAction dispute -> state.disputes.take(dispute);
-                case TermsDoubt doubt -> state.replacedRates.take(doubt);
+                case TermsDoubt doubt -> state.mergedTerms.take(doubt);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
                 case SymbolChange change -> renamings.change(change);

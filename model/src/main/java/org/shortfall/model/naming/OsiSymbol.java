@@ -45,6 +45,12 @@ public record OsiSymbol(String root, String series, long strike) {
         return List.of("SPX", "NDX", "RUT").contains(root.strip());
     }
 
+    /** Whether the root says at which end of the day its index options settle. */
+    public boolean impliesSettlementTime() {
+        return settlesInTheMorning()
+                || List.of("SPXW", "NDXP", "RUTW", "XSP", "OEX", "XEO").contains(root.strip());
+    }
+
     public OsiSymbol withStrike(long newStrike) {
         return new OsiSymbol(root, series, newStrike % STRIKE_STEP == 0 ? newStrike : inCents(newStrike));
     }

@@ -11,6 +11,7 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.SymbolChange;
 
 /** Turns a row of a corporate action, or of an operator's word on a price, into its input. */
@@ -40,7 +41,11 @@ final class ActionRows {
     }
 
     static SymbolChange symbolChange(Fields row) {
-        return new SymbolChange(row.name("instrument"), row.name("new_symbol"), statedEffective(row));
+        return new SymbolChange(
+                row.name("instrument"),
+                row.name("new_symbol"),
+                statedEffective(row),
+                row.has("type") ? row.choice("type", SymbolChange.Type.values()) : null);
     }
 
     static Alias alias(Fields row) {
@@ -102,15 +107,29 @@ final class ActionRows {
 
     static PriceOverride override(Fields row) {
         return new PriceOverride(
-                row.name("instrument"), row.price("price"), row.name("operator"), row.name("reason"), row.nowNs());
+                row.name("instrument"),
+                row.price("price"),
+                row.name("operator"),
+                row.name("reason"),
+                givenNs(row),
+                !row.has(Stated.COLUMN));
     }
 
     static PriceConfirmation confirmation(Fields row) {
         return new PriceConfirmation(
-                row.name("instrument"), row.name("operator"), row.name("reason"), row.nowNs(), true);
+                row.name("instrument"),
+                row.name("operator"),
+                row.name("reason"),
+                givenNs(row),
+                !row.has(Stated.COLUMN));
+    }
+
+    /** A row that is dated ahead would cover prices that its operator has not seen. */
+    private static long givenNs(Fields row) {
+        return row.has(Stated.COLUMN) ? Stated.requireNotAhead(row.statedAtNs(), row.nowNs()) : row.nowNs();
     }
 
     static PriceRelease release(Fields row) {
-        return new PriceRelease(row.name("instrument"), row.name("operator"), row.name("reason"));
+        return new PriceRelease(row.name("instrument"), row.name("operator"), row.name("reason"), row.statedAtNs());
     }
 }

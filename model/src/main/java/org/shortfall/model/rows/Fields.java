@@ -14,6 +14,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
 import org.shortfall.model.UnknownTime;
@@ -41,6 +42,10 @@ public interface Fields {
     long timeNsOrNow(String column);
 
     long nowNs();
+
+    default long statedAtNs() {
+        return has(Stated.COLUMN) ? Stated.requireTime(timeNsOrNow(Stated.COLUMN)) : Stated.UNDATED;
+    }
 
     /** How early a row that has no time may be from: the start of its date, or else zero. */
     default long earliestNs() {

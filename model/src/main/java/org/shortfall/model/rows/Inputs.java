@@ -64,14 +64,16 @@ final class Inputs {
                         stated(row, "settles", column -> row.choice(column, SettlementTime.values())),
                         stated(row, "style", column -> row.choice(column, ExerciseStyle.values())),
                         stated(row, "expires_at", row::timeNsOrNow),
-                        stated(row, "max_quiet", column -> Decimals.of(column, row.count(column)))));
+                        stated(row, "max_quiet", column -> Decimals.of(column, row.count(column)))),
+                row.statedAtNs());
     }
 
     static Scenarios scenarios(Fields row) {
         return new Scenarios(
                 row.name("instrument"),
                 POINTS.stream().map(row::price).toList(),
-                stated(row, "underlying_price", row::price));
+                stated(row, "underlying_price", row::price),
+                row.statedAtNs());
     }
 
     static AccountChange account(Fields row) {
@@ -79,7 +81,8 @@ final class Inputs {
                 row.name("account"),
                 stated(row, "method", column -> row.choice(column, Method.values())),
                 stated(row, "cash", row::amount),
-                stated(row, "house_multiplier", column -> row.rate(column, 0)));
+                stated(row, "house_multiplier", column -> row.rate(column, 0)),
+                row.statedAtNs());
     }
 
     static OpeningPosition position(Fields row) {

@@ -13,9 +13,12 @@ public enum RowKind implements Layout {
             "kind price multiplier underlying strike expiry contract_margin long_rate short_rate option_rate move_down move_up"
                     + " liquid_quantity addon_rate max_move currency feed deliverable"
                     + " leverage class group offset spread_margin volatility interest_rate yield settles style"
-                    + " expires_at max_quiet"),
-    SCENARIOS(Inputs::scenarios, "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5", "underlying_price"),
-    ACCOUNTS(Inputs::account, "account", "method cash house_multiplier"),
+                    + " expires_at max_quiet stated_at"),
+    SCENARIOS(
+            Inputs::scenarios,
+            "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5",
+            "underlying_price stated_at"),
+    ACCOUNTS(Inputs::account, "account", "method cash house_multiplier stated_at"),
     POSITIONS(Inputs::position, "account instrument quantity", "book side price"),
     FILLS(Inputs::fill, "source sequence account instrument quantity price", "book time side"),
     BUSTS(
@@ -35,18 +38,18 @@ public enum RowKind implements Layout {
     CASH(Inputs::cash, "source sequence account amount", "currency side time purpose"),
     SPLITS(ActionRows::split, "source sequence instrument new_shares old_shares", "effective"),
     ADJUSTMENTS(ActionRows::adjustment, "instrument", "new_symbol strike multiplier deliverable effective"),
-    SYMBOL_CHANGES(ActionRows::symbolChange, "instrument new_symbol", "effective"),
+    SYMBOL_CHANGES(ActionRows::symbolChange, "instrument new_symbol", "effective type"),
     ALIASES(ActionRows::alias, "instrument alias", "effective"),
     DIVIDENDS(ActionRows::dividend, "source sequence instrument amount ex_time", "type"),
     EXERCISES(ActionRows::exercise, "source sequence account instrument quantity", "book time"),
     ASSIGNMENTS(ActionRows::assignment, "source sequence account instrument quantity", "book time"),
     EXPIRIES(ActionRows::expiry, "instrument price", ""),
-    OVERRIDES(ActionRows::override, "instrument price operator reason", ""),
-    RELEASES(ActionRows::release, "instrument operator reason", ""),
+    OVERRIDES(ActionRows::override, "instrument price operator reason", "stated_at"),
+    RELEASES(ActionRows::release, "instrument operator reason", "stated_at"),
     UNBOOKED_REPORTS(DoubtRows::unbooked, "source cause", "trade_date exec_id account side instrument"),
     DISMISSALS(DoubtRows::dismissal, "operator reason", "account position terms scenarios gap"),
     BOOKINGS(DoubtRows::booking, "account position operator reason", ""),
-    CONFIRMATIONS(ActionRows::confirmation, "instrument operator reason", ""),
+    CONFIRMATIONS(ActionRows::confirmation, "instrument operator reason", "stated_at"),
     PRICES(Inputs::tick, "instrument price", "time");
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.

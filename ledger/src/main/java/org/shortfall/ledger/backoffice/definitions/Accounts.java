@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.shortfall.ledger.core.ClearedIds;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -24,6 +25,8 @@ public final class Accounts implements Section {
     private static final int HAS_MULTIPLIER = 2;
 
     public final ClearedIds cleared = new ClearedIds();
+
+    public final TermTimes times = new TermTimes();
 
     private final Effects effects;
     private final BitSet defined = new BitSet();
@@ -49,6 +52,10 @@ public final class Accounts implements Section {
     Account terms(int account, String name) {
         return new Account(
                 name, methodOf(account), BigDecimal.ZERO, houseMultipliers.getOrDefault(account, Decimals.ONE));
+    }
+
+    void forEachDefined(IntConsumer action) {
+        defined.stream().forEach(action);
     }
 
     public int count() {
@@ -79,6 +86,7 @@ public final class Accounts implements Section {
         defined.clear(account);
         onPortfolio.clear(account);
         houseMultipliers.remove(account);
+        times.forget(account);
     }
 
     private void setMethod(int account, Method method) {

@@ -1,23 +1,17 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.temporal.TemporalAdjusters;
-import java.util.BitSet;
 import java.util.Objects;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.legacy.MixedSettlements;
 import org.shortfall.ledger.names.InstrumentNames;
-import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.SettlementTime;
+import org.shortfall.model.Validator;
 import org.shortfall.model.Version;
 import org.shortfall.model.naming.OsiSymbol;
 
@@ -26,16 +20,17 @@ record Contradictions(Sections state) {
     /** An exchange that closes unexpectedly moves an expiry by this much at most, and the symbol stays. */
     private static final int MOST_DAYS_MOVED = 3;
 
-    private static final Pattern WORD = Pattern.compile("\\p{L}+");
-
     /** @param old null for a new instrument */
     void checkTerms(Instrument given, @Nullable Instrument old) {
         if (!applies()) {
             return;
         }
+        if (state.versions.has(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT)) {
+            Validator.settlementTime(given, old, underlyingOf(given));
+        }
         if (old == null) {
             checkSymbol(given.instrument(), given, 0);
-            checkSettlementTime(given);
+            new MixedSettlements(state).checkSettlementTime(given);
             if (state.expired.pastNames.mayBeForgotten(given)) {
                 throw new InvalidInputException(
                         given.instrument()
@@ -47,72 +42,6 @@ record Contradictions(Sections state) {
             InstrumentNames names = state.names.instruments();
             names.namesOf(names.id(old.instrument())).forEach(name -> checkSymbol(name, given, MOST_DAYS_MOVED));
         }
-    }
-
-    /** An index's options of one day may settle at both ends of it, and a morning's long must not cover an afternoon's short. */
-    private void checkSettlementTime(Instrument given) {
-        LocalDate expiry = given.expiry();
-        int index = given.underlying() == null
-                ? Names.UNKNOWN
-                : state.names.instruments().id(given.underlying());
-        if (!state.versions.has(RuleChange.MIXED_SETTLEMENTS_ARE_STATED)
-                || expiry == null
-                || !state.instruments.isListed(index)
-                || !state.instruments.isIndex(index)) {
-            return;
-        }
-        BitSet ofItsDay = new BitSet();
-        state.instruments.forEachOptionOn(
-                index,
-                other ->
-                        ofItsDay.set(other, state.instruments.get(other).terms().expiryDay() == expiry.toEpochDay()));
-        ofItsDay.stream().forEach(other -> checkSettlementTimes(given, state.instruments.given(other), expiry));
-    }
-
-    private static void checkSettlementTimes(Instrument given, Instrument other, LocalDate expiry) {
-        Instrument silent = given.risk().settles() == null ? given : other;
-        if (silent.risk().settles() != null) {
-            return;
-        }
-        Instrument second = silent.equals(given) ? other : given;
-        // Two roots are how exchanges tell the morning's from the afternoon's.
-        String root = rootOf(given.instrument());
-        String otherRoot = rootOf(other.instrument());
-        boolean haveRoots = root != null && otherRoot != null;
-        boolean rootsDiffer = haveRoots && !Objects.equals(root, otherRoot);
-        if (second.risk().settles() == SettlementTime.AM) {
-            if (!rootsDiffer) {
-                throw new InvalidInputException(
-                        "%s settles in the morning of that day, so state settles for %s: am or pm"
-                                .formatted(second.instrument(), silent.instrument()));
-            }
-        } else if (haveRoots ? rootsDiffer : mayBeOfTwoSeries(given, other, expiry)) {
-            throw new InvalidInputException(
-                    "%s and %s have one day and may be of two series, so one may settle in the morning: state settles for the options of both, am or pm"
-                            .formatted(other.instrument(), given.instrument()));
-        }
-    }
-
-    /**
-     * For names that are not both OSI symbols. Only a month's third Friday, or the Thursday before a holiday, has two series. The
-     * calls or the puts of one series have names that begin with the same word or have none, and no strike twice.
-     */
-    private static boolean mayBeOfTwoSeries(Instrument one, Instrument other, LocalDate expiry) {
-        LocalDate thirdFriday = expiry.with(TemporalAdjusters.dayOfWeekInMonth(3, DayOfWeek.FRIDAY));
-        if (one.kind() != other.kind()
-                || !(expiry.equals(thirdFriday) || expiry.plusDays(1).equals(thirdFriday))) {
-            return false;
-        }
-        return !firstWord(one.instrument()).equals(firstWord(other.instrument())) || one.strike() == other.strike();
-    }
-
-    private static String firstWord(String name) {
-        return WORD.matcher(name).results().map(MatchResult::group).findFirst().orElse("");
-    }
-
-    private static @Nullable String rootOf(String name) {
-        OsiSymbol symbol = OsiSymbol.parse(name);
-        return symbol == null ? null : symbol.root().strip();
     }
 
     /** An earlier version took such terms. A split has its own doubt for a symbol that it left behind. */
@@ -129,12 +58,33 @@ record Contradictions(Sections state) {
         });
     }
 
+    /** Follows terms that have waited in suspense. They were accepted before their underlying was known to be an index. */
+    void doubtIfUnclear(int id) {
+        if (state.versions.has(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT) && lacksSettlementTime(id)) {
+            state.doubts.raiseOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION, Phrase.of(Wording.NEEDS_SETTLES));
+        }
+    }
+
     /** Follows a user's change of terms. */
     void endDoubtIfMended(int id) {
-        if (state.doubts.onInstruments.has(id, Reason.Cause.UNADJUSTED_OPTION, Wording.CONTRADICTS_SYMBOL)
-                && agreesWithItsSymbol(id)) {
+        if ((has(id, Wording.CONTRADICTS_SYMBOL) && agreesWithItsSymbol(id))
+                || (has(id, Wording.NEEDS_SETTLES) && !lacksSettlementTime(id))) {
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
         }
+    }
+
+    private boolean has(int id, Wording doubt) {
+        return state.doubts.onInstruments.has(id, Reason.Cause.UNADJUSTED_OPTION, doubt);
+    }
+
+    private boolean lacksSettlementTime(int id) {
+        Instrument terms = state.instruments.given(id);
+        return Validator.lacksSettlementTime(terms, underlyingOf(terms));
+    }
+
+    private @Nullable Instrument underlyingOf(Instrument terms) {
+        String name = terms.underlying();
+        return name == null ? null : state.instruments.defined(name);
     }
 
     private boolean agreesWithItsSymbol(int id) {

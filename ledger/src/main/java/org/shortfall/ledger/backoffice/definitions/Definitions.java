@@ -3,7 +3,6 @@ package org.shortfall.ledger.backoffice.definitions;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.prices.PriceDoubts;
@@ -44,6 +43,7 @@ public final class Definitions {
         contradictions = new Contradictions(state);
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
         state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
+        state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, state.replacedRates::retire);
     }
 
     /**
@@ -180,6 +180,9 @@ public final class Definitions {
                 state.prices.opened(id, markBefore);
             }
             contradictions.endDoubtIfMended(id);
+            if (position != state.progress.position()) {
+                contradictions.doubtIfUnclear(id);
+            }
             met.accept(Need.instrument(id));
         } else {
             suspense.add(position, given, need);
@@ -187,14 +190,13 @@ public final class Definitions {
     }
 
     public Verdict scenarios(Scenarios sent) {
-        boolean isModelled = state.versions.has(RuleChange.MODEL_VECTORS);
-        if (sent.underlyingPrice() != null && !isModelled) {
+        if (sent.underlyingPrice() != null && !state.versions.has(RuleChange.MODEL_VECTORS)) {
             return Verdict.refused(
                     "underlying_price needs version 2, which takes effect once all three nodes of the shard have it");
         }
         int id = names.intern(sent.instrument());
-        Scenarios scenarios = new Scenarios(
-                sent.instrument(), state.adjustments.inPresentShares(id, sent.gains()), priceInPresentShares(id, sent));
+        Vectors vectors = new Vectors(state);
+        Scenarios scenarios = vectors.inPresentShares(id, sent);
         Definition old = instruments.find(id);
         if (old == null && lacksRoom()) {
             return Suspense.FULL;
@@ -202,9 +204,7 @@ public final class Definitions {
         if (old != null) {
             Validator.scenarios(scenarios.instrument(), old.terms().kind());
         }
-        if (old != null
-                && old.scenarios().equals(scenarios.gains())
-                && (!isModelled || state.repricing.supplied.isRepeat(id, scenarios.underlyingPrice()))) {
+        if (old != null && vectors.isRepeat(id, sent)) {
             return Verdict.DUPLICATE;
         }
         if (state.versions.has(RuleChange.CONSISTENT_TERMS) && !state.propagation.isTaking()) {
@@ -213,23 +213,6 @@ public final class Definitions {
         suspense.supersede(scenarios);
         place(state.progress.position(), scenarios);
         return Verdict.SAVED;
-    }
-
-    /** A vector that a split has replaced is known by its gains, and its underlying's price is from before that split too. */
-    private @Nullable Long priceInPresentShares(int id, Scenarios sent) {
-        Long stated = sent.underlyingPrice();
-        if (stated == null || !state.versions.has(RuleChange.CONSISTENT_TERMS) || !instruments.isOption(id)) {
-            return stated;
-        }
-        long price = stated;
-        boolean isOld = false;
-        for (Conversion conversion : state.adjustments.of(id).conversions()) {
-            isOld |= conversion.scenarios().equals(sent.gains());
-            price = isOld ? conversion.ofUnderlying().price(price) : price;
-        }
-        // A split that is not whole leaves the gains as they were, so only the price that stands can tell.
-        boolean hasPresentGains = sent.gains().equals(instruments.get(id).scenarios());
-        return hasPresentGains && !state.repricing.supplied.isRepeat(id, price) ? stated : price;
     }
 
     public void place(long position, Scenarios scenarios) {

@@ -29,6 +29,7 @@ record Forgetting(Sections state, Effects effects) {
         names.forget(ids);
         ids.stream().forEach(id -> {
             state.adjustments.forget(id);
+            state.latestTerms.ofInstruments.forget(id);
             state.repricing.forget(id);
             state.owedTerms.end(id);
             state.gapsInTerms.forget(id);

@@ -9,8 +9,9 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.instruments.Definition;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Reason.Cause;
+import org.shortfall.model.RuleChange;
 
-/** Doubts every member of a class for as long as {@link ReplacedRates} doubts a term of one that bears on them all. */
+/** Doubts every member of a class for as long as {@link MergedTerms} doubts a term of one that bears on them all. */
 public final class OldClassTerms {
     private final Sections state;
 
@@ -23,7 +24,7 @@ public final class OldClassTerms {
 
     public void defined(@Nullable Definition old, int id) {
         int before = old == null ? id : old.terms().namedClass(id);
-        if (state.replacedRates.applies() && before != classOf(id)) {
+        if (state.versions.has(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED) && before != classOf(id)) {
             changed.set(before);
             changed.set(classOf(id));
         }

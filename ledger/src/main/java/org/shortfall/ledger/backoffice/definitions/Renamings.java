@@ -95,13 +95,19 @@ public final class Renamings {
                 || wasHandedOnWithNoTime(change, buyer)) {
             return Verdict.DUPLICATE;
         }
-        if (state.versions.has(RuleChange.STOCK_MERGERS)
+        boolean joinsStocks = state.versions.has(RuleChange.STOCK_MERGERS)
                 && buyer != id
                 && isStock(id)
                 && isStock(buyer)
-                && names.name(buyer).equals(change.newSymbol())) {
+                && names.name(buyer).equals(change.newSymbol());
+        SymbolChange.Type type = typeOf(change, id, buyer, joinsStocks);
+        if (joinsStocks && type == SymbolChange.Type.RENAME && !hasActions(buyer)) {
+            requireMergeable(obstacleToMerging(buyer, id, instruments.given(id)), change.newSymbol(), id);
+            requireRoomForNames(id, names.spellingsOf(buyer).size());
+            comparePrices(id, buyer, false);
+        } else if (joinsStocks) {
             List<Conversion> splits = state.adjustments.of(id).conversions();
-            boolean buyerGoesOn = !splits.isEmpty() || hasActions(buyer);
+            boolean buyerGoesOn = type == SymbolChange.Type.MERGER || !splits.isEmpty() || hasActions(buyer);
             requireMergeable(
                     buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
                     change.newSymbol(),
@@ -114,6 +120,9 @@ public final class Renamings {
                     splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
                     Phrase.of(Wording.AFTER_MERGER, change.newSymbol()));
             if (buyerGoesOn) {
+                if (type == SymbolChange.Type.RENAME) {
+                    state.mergedTerms.merge(id, buyer);
+                }
                 buy(id, buyer);
                 return Verdict.SAVED;
             }
@@ -129,6 +138,26 @@ public final class Renamings {
         names.setSymbol(id, names.spellings().id(change.newSymbol()));
         state.doubts.renamed(id);
         return Verdict.SAVED;
+    }
+
+    /** The type decides whose terms stand, so a row may leave it out only if the two stocks have the same. */
+    private SymbolChange.@Nullable Type typeOf(SymbolChange change, int id, int buyer, boolean joinsStocks) {
+        if (!state.versions.has(RuleChange.RENAMES_AND_MERGERS)) {
+            return null;
+        } else if (state.propagation.isTaking()) {
+            return change.type();
+        } else if (change.type() == null
+                && joinsStocks
+                && differenceBetween(buyer, id, instruments.given(id)) == null
+                && state.mergedTerms.differ(id, buyer)) {
+            throw new InvalidInputException(
+                    "%1$s is defined as a stock of its own, with other terms than %2$s: state type, which is rename if %2$s keeps its terms, or merger if its shares become %1$s's"
+                            .formatted(change.newSymbol(), names.name(id)));
+        } else if (change.type() == SymbolChange.Type.MERGER && !joinsStocks) {
+            throw new InvalidInputException(
+                    "a merger is of two defined stocks, and its new_symbol must be the buyer's present symbol");
+        }
+        return change.type();
     }
 
     /** Before version 4 a name changed hands with no span to show it. A row with no time is then the change that freed the name. */
@@ -163,7 +192,11 @@ public final class Renamings {
         }
         point(spelling, name, id);
         if (merges) {
-            state.replacedRates.merge(other, id);
+            if (state.versions.has(RuleChange.LATEST_STATEMENT_STANDS)) {
+                state.mergedTerms.merge(other, id);
+            } else {
+                state.replacedRates.merge(other, id);
+            }
             merge(other, id);
         }
         if (wasItsSymbol) {

@@ -56,7 +56,7 @@ public final class Acceptance {
     public void add(Input input, Verdict verdict) {
         List<DisputedAction> disputes = state.disputes.takeNew();
         List<Dividend> madeSpecial = state.payer.takeMadeSpecial();
-        TermsDoubt ofTerms = state.replacedRates.takeNews();
+        TermsDoubt ofTerms = state.mergedTerms.takeNews();
         if (!toCarry) {
             return;
         }

@@ -1,18 +1,20 @@
 package org.shortfall.ledger.backoffice.prices;
 
+import java.util.Set;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
+import org.shortfall.ledger.backoffice.definitions.TermTimes;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.legacy.ConfirmationsByWords;
 import org.shortfall.ledger.marks.TrustedMark;
-import org.shortfall.ledger.snapshot.RecentKeys;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.PriceConfirmation;
-import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 
 /** Lets each confirmation count once, so that neither a copy of it nor its file loaded again trusts a later misprint. */
 public final class Confirmations {
-    public final RecentKeys given = new RecentKeys();
+    public final ConfirmationsByWords byWords;
 
     private final Sections state;
 
@@ -21,43 +23,40 @@ public final class Confirmations {
 
     Confirmations(Sections state) {
         this.state = state;
+        byWords = new ConfirmationsByWords(state);
     }
 
     public Verdict take(PriceConfirmation confirmation) {
         if (!state.versions.has(RuleChange.ONE_GATE_FOR_MARKS)) {
             return state.prices.suspectMarks.confirm(confirmation, false);
         }
-        // One with no time of its own is dated anew whenever it is sent, so only its words tell it from another.
-        long key = RecentKeys.key(
-                confirmation.instrument(),
-                confirmation.operator(),
-                confirmation.reason(),
-                confirmation.undated() ? "" : Long.toString(confirmation.timeNs()));
-        if (given.timeNs(key) == confirmation.timeNs()) {
+        return state.versions.has(RuleChange.LATEST_STATEMENT_STANDS)
+                ? takeIfLatest(confirmation)
+                : byWords.take(confirmation, this::confirm, () -> isOfJump = true);
+    }
+
+    private Verdict takeIfLatest(PriceConfirmation confirmation) {
+        if (confirmation.undated() && !state.propagation.isTaking()) {
+            return Verdict.refused(
+                    "an old confirmation must not trust a later misprint: give the time at which this one was given in stated_at, or for a whole file with --stated-at");
+        }
+        int id = state.instruments.listedId(confirmation.instrument());
+        TermTimes times = state.latestTerms.ofInstruments;
+        long latestNs = state.latestTerms.heldNs(times, id, TermColumn.CONFIRMATION);
+        if (confirmation.timeNs() > 0 && confirmation.timeNs() == times.timeNs(id, TermColumn.CONFIRMATION)) {
             // Nothing says any more what it ended, so a shard that has lost it learns only the price.
             isOfJump = true;
             return Verdict.DUPLICATE;
-        }
-        if (given.has(key) && !state.propagation.isTaking()) {
-            return repeat(confirmation, key);
+        } else if (confirmation.timeNs() < latestNs && !state.propagation.isTaking()) {
+            return Verdict.superseded(
+                    "a confirmation of %s counts only if it was given after %s, the time of its last or of the upgrade"
+                            .formatted(confirmation.instrument(), Times.toInstant(latestNs)));
         }
         Verdict verdict = confirm(confirmation);
         if (verdict.holds()) {
-            given.put(key, confirmation.timeNs());
+            times.set(id, Set.of(TermColumn.CONFIRMATION), Math.max(TermTimes.NEVER, confirmation.timeNs()));
         }
         return verdict;
-    }
-
-    /** Another shard may have a doubt that this one can't see, so a repeat ends none, and is carried with the price alone. */
-    private Verdict repeat(PriceConfirmation confirmation, long key) {
-        if (isInDoubt(confirmation.instrument())) {
-            return Verdict.refused(
-                    "%s was confirmed in these same words at %s, and is in doubt again: check it, and confirm it with another reason"
-                            .formatted(confirmation.instrument(), Times.toInstant(given.timeNs(key))));
-        }
-        isOfJump = true;
-        given.put(key, confirmation.timeNs());
-        return Verdict.SAVED;
     }
 
     /** Shards see a jump at different times, so the others go by the price that the deciding one trusts, and not by the time. */
@@ -103,12 +102,5 @@ public final class Confirmations {
 
     private boolean carriesPrices() {
         return state.versions.has(RuleChange.CONFIRMED_PRICES_ARE_CARRIED);
-    }
-
-    private boolean isInDoubt(String instrument) {
-        int id = state.instruments.listedId(instrument);
-        return state.prices.suspectMarks.table.isSuspect(id)
-                || state.prices.jumps.table.isSuspect(id)
-                || Reason.anySets(Reason.Flag.INCOMPLETE, state.doubts.onInstruments.of(id));
     }
 }

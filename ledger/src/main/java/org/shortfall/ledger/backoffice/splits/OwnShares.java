@@ -96,7 +96,8 @@ public record OwnShares(Sections state, long acceptedNs) {
             case PriceConfirmation it
             when state.versions.has(RuleChange.NAMES_HAVE_SPANS) -> it.of(ownName(it.instrument(), null));
             case Alias it -> new Alias(ownName(it.instrument(), null), it.alias(), it.effectiveNs());
-            case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol(), it.effectiveNs());
+            case SymbolChange it ->
+                new SymbolChange(ownName(it.instrument(), null), it.newSymbol(), it.effectiveNs(), it.type());
             default -> input;
         };
     }

@@ -1,20 +1,19 @@
-package org.shortfall.ledger.backoffice.definitions;
+package org.shortfall.ledger.legacy;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
-import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
-import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.RecentKeys;
@@ -25,10 +24,9 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.Reason.Cause;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.TermsDoubt;
 
 /**
- * Doubts a whole row that brings back a term which has been replaced. It may be an old file's, or a true return: terms carry no
+ * Version 5 doubts a whole row that brings back a term which has been replaced. It may be an old file's, or a true return: terms carry no
  * date, so it is applied and flagged. A row that only changes terms is meant, and so are whole rows that follow each other at one opening price.
  */
 public final class ReplacedRates {
@@ -137,15 +135,12 @@ public final class ReplacedRates {
 
     private final Sections state;
 
-    /** It is null between inputs. */
-    private @Nullable TermsDoubt news;
-
     public ReplacedRates(Sections state) {
         this.state = state;
     }
 
     /** The note is the oldest key, so the upgrade is forgotten before any cut since. */
-    void noteUpgrade() {
+    public void noteUpgrade() {
         if (state.instruments.count() > 0) {
             rows.put(UPGRADE, state.progress.position());
         }
@@ -157,7 +152,7 @@ public final class ReplacedRates {
      * @param statedPrice the row's own opening price, which {@code given} lacks if the instrument has split
      * @param isWhole whether the row states a kind and a price, and does not only change some terms
      */
-    void change(int id, Instrument old, Instrument given, long statedPrice, boolean isWhole) {
+    public void change(int id, Instrument old, Instrument given, long statedPrice, boolean isWhole) {
         SplitHistory splits = state.adjustments.of(id).splits();
         if (!applies() || state.propagation.isTaking() || (splits == null && old.equals(given))) {
             return;
@@ -191,7 +186,7 @@ public final class ReplacedRates {
      * Comes just before one defined instrument is merged into another, whose terms stand. Nothing shows which terms are meant, so
      * each that differs is doubted, as if an old row had displaced the other's. So is each that was in doubt already.
      */
-    void merge(int from, int into) {
+    public void merge(int from, int into) {
         if (!applies() || state.propagation.isTaking()) {
             return;
         }
@@ -223,45 +218,29 @@ public final class ReplacedRates {
     }
 
     private boolean isOpen(int id) {
-        return state.prices.oldClassTerms.hasOwnDoubt(id);
+        return state.mergedTerms.isOpen(id);
     }
 
     private void decide(int id, Row row, String detail) {
-        news = new TermsDoubt(state.names.instruments().name(id), detail, !detail.isEmpty() && bearsOnClass(id, row));
-        take(news);
+        state.mergedTerms.decide(id, detail, column -> rows.has(row.doubtKey(column.label())));
     }
 
-    /** Any member can state the group and offset of its class, and leveraged funds move with the one that it is named for. */
-    private boolean bearsOnClass(int id, Row row) {
-        Predicate<String> isDoubted = column -> rows.has(row.doubtKey(column));
-        return Stream.of("group", "offset").anyMatch(isDoubted)
-                || (isDoubted.test("class") && !row.term("group").equals("null"))
-                || (Stream.of("move_down", "move_up", "leverage").anyMatch(isDoubted)
-                        && state.instruments.get(id).terms().namedClass(id) == id);
-    }
-
-    public Verdict take(TermsDoubt doubt) {
-        int id = state.instruments.listedId(doubt.instrument());
-        if (doubt.detail().isEmpty()) {
-            state.doubts.endOnInstrument(id, Cause.OLD_TERMS);
-        } else {
-            Phrase detail = Phrase.value(doubt.detail());
-            state.doubts.raiseOnInstrument(
-                    id, Cause.OLD_TERMS, doubt.bearsOnClass() ? Phrase.of(Wording.BEARS_ON_CLASS, detail) : detail);
-            state.prices.oldClassTerms.doubtChanged(id);
-        }
-        return Verdict.SAVED;
-    }
-
-    /** What the other shards must hear of the row that has just been taken. */
-    public @Nullable TermsDoubt takeNews() {
-        TermsDoubt taken = news;
-        news = null;
-        return taken;
+    /** At the next version, passes on which terms each open doubt is about, and forgets the rest. */
+    public void retire() {
+        state.instruments.forEachListed(id -> {
+            if (isOpen(id)) {
+                Row row = rowOf(id);
+                state.mergedTerms.setColumnsInDoubt(
+                        id,
+                        TermColumn.where(
+                                EnumSet.allOf(TermColumn.class), column -> rows.has(row.doubtKey(column.label()))));
+            }
+        });
+        Stream.of(rows, pastRows, pastSizes, volumes).forEach(RecentKeys::clear);
     }
 
     /** The same for an account, whose row is whole if it states an opening cash other than 0. Both have their multipliers. */
-    void change(int id, Account old, Account given, boolean isWhole) {
+    public void change(int id, Account old, Account given, boolean isWhole) {
         Runnable end = () -> state.doubts.end(id, Cause.OLD_TERMS, Phrase.NONE);
         boolean isOpen = state.doubts.onAccounts.allOf(id).stream()
                 .anyMatch(doubt -> doubt.stored().cause() == Cause.OLD_TERMS);
@@ -273,8 +252,9 @@ public final class ReplacedRates {
         change(rowOf(old), row, isWhole, new Doubt(List.of(row.name), isOpen, raise, end));
     }
 
-    boolean applies() {
-        return state.versions.has(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED);
+    public boolean applies() {
+        return state.versions.has(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED)
+                && !state.versions.has(RuleChange.LATEST_STATEMENT_STANDS);
     }
 
     private void change(Row old, Row given, boolean isWhole, Doubt doubt) {

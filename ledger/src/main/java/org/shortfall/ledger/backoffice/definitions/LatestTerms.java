@@ -1,0 +1,186 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Stated;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.Records;
+
+/**
+ * Lets the latest statement of each term, vector and override stand, in whatever order the inputs arrive. Only the shard that
+ * decides on an input compares times. The other shards get what it has applied, with no time.
+ */
+public final class LatestTerms {
+    /** What was applied, which lacks any superseded columns of the input that was sent. */
+    public record Taken(Input input, Verdict verdict) {}
+
+    public final TermTimes ofInstruments = new TermTimes();
+
+    private final Sections state;
+    private final Restatements restatements;
+
+    public LatestTerms(Sections state) {
+        this.state = state;
+        restatements = new Restatements(state);
+        state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, this::dateStoredTerms);
+    }
+
+    /** Earlier versions kept no times, so all that is known of a stored value is that it stood at the upgrade. */
+    private void dateStoredTerms() {
+        long upgradeNs = Math.max(1, state.postings.presentNs());
+        Set<TermColumn> all = EnumSet.allOf(TermColumn.class);
+        state.instruments.forEachListed(id -> {
+            if (!state.names.instruments().isForgotten(id)) {
+                ofInstruments.set(id, all, upgradeNs);
+            }
+        });
+        state.suspense.forEachInput(input -> {
+            if (input instanceof Stated<?>) {
+                ofInstruments.set(restatements.idOf(input), all, upgradeNs);
+            }
+        });
+        state.accounts.forEachDefined(id -> state.accounts.times.set(id, all, upgradeNs));
+    }
+
+    /**
+     * Gives {@code apply} what no later statement supersedes. An input of any other kind goes to it as it is.
+     *
+     * @param stamp that of the input's call: see {@link Records}
+     */
+    public Taken take(Input sent, long stamp, Function<Input, Verdict> apply) {
+        Input plain = sent;
+        long statedNs = Stated.UNDATED;
+        if (sent instanceof Stated<?> stated) {
+            plain = stated.statedAt(Stated.UNDATED);
+            statedNs = stated.statedAtNs();
+        } else if (sent instanceof PriceOverride override) {
+            plain = override.given(override.instrument(), override.timeNs());
+            statedNs =
+                    override.undated() ? Stated.UNDATED : override.timeNs() > 0 ? override.timeNs() : Stated.WHEN_SENT;
+        } else {
+            return new Taken(sent, apply.apply(sent));
+        }
+        if (!state.versions.has(RuleChange.LATEST_STATEMENT_STANDS)) {
+            return new Taken(plain, apply.apply(plain));
+        }
+        if ((plain instanceof Instrument || plain instanceof InstrumentChange) && isOfBoughtStock(plain)) {
+            return new Taken(
+                    plain, Verdict.superseded("the stock has been merged, and its shares now have the buyer's terms"));
+        }
+        try {
+            // An override's time has checks of its own, as it may follow a split that the journal has yet to reach.
+            return take(
+                    plain,
+                    sent instanceof Stated<?> ? Stated.requireNotAhead(statedNs, nowNs()) : statedNs,
+                    stamp,
+                    apply);
+        } catch (InvalidInputException e) {
+            return new Taken(plain, Verdict.refused(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private boolean isOfBoughtStock(Input terms) {
+        return state.names
+                .instruments()
+                .isOfBoughtStock(FirmOrder.instrumentOf(terms).orElseThrow());
+    }
+
+    private Taken take(Input plain, long statedNs, long stamp, Function<Input, Verdict> apply) {
+        boolean isDated = statedNs > 0 || statedNs == Stated.WHEN_SENT;
+        Restatement row = restatements.of(plain, isDated);
+        int id = restatements.idOf(plain);
+        ToLongFunction<TermColumn> heldNs = column -> row.isNew() ? TermTimes.NEVER : heldNs(row.times(), id, column);
+        if (!isDated && !row.changed().isEmpty()) {
+            throw new InvalidInputException(
+                    "this would change the %s of %s, and may be an old row: give the time as of which it is right in stated_at, or for a whole file with --stated-at"
+                            .formatted(TermColumn.labels(row.changed()), row.name()));
+        }
+        long timeNs = statedNs > 0 ? statedNs : isDated ? editedNs(stamp, row.stated(), heldNs) : undatedNs(plain, row);
+        Set<TermColumn> tied = TermColumn.where(row.changed(), column -> heldNs.applyAsLong(column) == timeNs);
+        if (!tied.isEmpty()) {
+            throw new InvalidInputException("%s already has another %s as of %s: to change that, give a later stated_at"
+                    .formatted(row.name(), TermColumn.labels(tied), Times.toInstant(timeNs)));
+        }
+        Set<TermColumn> later = TermColumn.where(row.changed(), column -> heldNs.applyAsLong(column) > timeNs);
+        Set<TermColumn> renewed = TermColumn.where(row.stated(), column -> heldNs.applyAsLong(column) < timeNs);
+        // The other columns of a row that has an outdated kind describe another thing.
+        if (later.contains(TermColumn.KIND)
+                || (!later.isEmpty() && row.changed().contains(TermColumn.KIND))) {
+            return new Taken(plain, Verdict.superseded(describe(row, later, heldNs)));
+        } else if (!later.isEmpty() && later.equals(row.changed())) {
+            Verdict superseded = Verdict.superseded(describe(row, later, heldNs));
+            renew(row, id, renewed, timeNs, isDated);
+            return new Taken(plain, superseded);
+        }
+        Input rest = row.without().apply(later);
+        Verdict verdict = apply.apply(rest);
+        if (verdict.holds()) {
+            renew(row, restatements.idOf(plain), renewed, timeNs, isDated);
+        }
+        return new Taken(
+                rest,
+                later.isEmpty() || !verdict.holds()
+                        ? verdict
+                        : new Verdict(Outcome.SAVED, "the rest was saved, but " + describe(row, later, heldNs)));
+    }
+
+    /** A value that is stated again is as new as that statement, so an older row that differs can't replace it. */
+    private void renew(Restatement row, int id, Set<TermColumn> columns, long timeNs, boolean isDated) {
+        row.times().set(id, columns, timeNs);
+        if (isDated && row.times() == ofInstruments) {
+            state.mergedTerms.restated(id, columns);
+        }
+    }
+
+    /** A time that is still ahead was taken while the clocks were fast, and must not keep out every true statement. */
+    public long heldNs(TermTimes times, int id, TermColumn column) {
+        long timeNs = times.timeNs(id, column);
+        return Stated.isAhead(timeNs, nowNs()) ? TermTimes.NEVER : timeNs;
+    }
+
+    /**
+     * The stamp says when the edit's call began. The stamps have already refused an edit that a later call overtook, so
+     * it replaces whatever stands, even if another sender's clock dated that a little later.
+     */
+    private long editedNs(long stamp, Set<TermColumn> columns, ToLongFunction<TermColumn> heldNs) {
+        long sentNs = stamp == Records.UNSTAMPED ? nowNs() : Math.min(stamp, nowNs());
+        return Math.max(sentNs, columns.stream().mapToLong(heldNs).max().orElse(TermTimes.NEVER) + 1);
+    }
+
+    /**
+     * An undated row counts as today's, in UTC: it gives way to any that is dated today, and supersedes those of earlier days.
+     * A first override has the time of its sending, and a release of nothing must not make the next override need a time.
+     */
+    private long undatedNs(Input plain, Restatement row) {
+        if (plain instanceof PriceOverride override && row.isNew()) {
+            return override.timeNs();
+        } else if (plain instanceof PriceRelease) {
+            return TermTimes.NEVER;
+        }
+        return Math.max(1, nowNs() / Times.NS_PER_DAY * Times.NS_PER_DAY - 1);
+    }
+
+    private static String describe(Restatement row, Set<TermColumn> later, ToLongFunction<TermColumn> heldNs) {
+        Instant latest = Times.toInstant(later.stream().mapToLong(heldNs).max().orElseThrow());
+        return "%s keeps its %s, stated as of %s, which is later than this row's stated_at"
+                .formatted(row.name(), TermColumn.labels(later), latest);
+    }
+
+    private long nowNs() {
+        return state.calendar.bodyNs();
+    }
+}

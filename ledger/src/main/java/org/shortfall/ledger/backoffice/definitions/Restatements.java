@@ -1,0 +1,171 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import static org.shortfall.ledger.backoffice.definitions.TermColumn.HOUSE_MULTIPLIER;
+import static org.shortfall.ledger.backoffice.definitions.TermColumn.METHOD;
+import static org.shortfall.ledger.backoffice.definitions.TermColumn.OVERRIDE;
+import static org.shortfall.ledger.backoffice.definitions.TermColumn.SCENARIOS;
+
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Account;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
+
+/** Compares each kind of input that sets values with those that stand. It changes nothing. */
+record Restatements(Sections state) {
+    /** The id of the account or instrument that the input is about. */
+    int idOf(Input input) {
+        InstrumentNames names = state.names.instruments();
+        return switch (input) {
+            case Input.ForAccount row -> state.names.accounts().id(row.account());
+            case PriceOverride override -> names.idAt(override.instrument(), override.timeNs());
+            default -> names.id(FirmOrder.instrumentOf(input).orElseThrow());
+        };
+    }
+
+    /** The input has had its time taken off. */
+    Restatement of(Input input, boolean isDated) {
+        int id = idOf(input);
+        return switch (input) {
+            case Account row ->
+                ofAccount(id, row, new AccountChange(row.account(), row.method(), null, row.houseMultiplier()));
+            case AccountChange row -> ofAccount(id, row, row);
+            case Instrument terms -> ofTerms(id, terms, isDated);
+            case InstrumentChange row -> ofTerms(id, row, isDated);
+            case Scenarios vector -> ofVector(id, vector);
+            case PriceOverride override -> {
+                PriceOverride standing = state.adjustments.of(id).override();
+                boolean isSame =
+                        standing != null && standing.equals(override.given(standing.instrument(), standing.timeNs()));
+                yield ofOne(override.instrument(), override, OVERRIDE, wasNeverOverridden(id), isSame);
+            }
+            case PriceRelease release ->
+                ofOne(
+                        release.instrument(),
+                        release,
+                        OVERRIDE,
+                        false,
+                        state.adjustments.of(id).override() == null);
+            default -> throw new IllegalArgumentException("it states no terms: " + input);
+        };
+    }
+
+    private boolean wasNeverOverridden(int id) {
+        return state.latestTerms.ofInstruments.timeNs(id, OVERRIDE) == TermTimes.NEVER
+                && state.adjustments.of(id).override() == null;
+    }
+
+    private Restatement ofAccount(int id, Input sent, AccountChange row) {
+        boolean isNew = id < 0 || !state.accounts.isDefined(id);
+        Set<TermColumn> stated = TermColumn.where(
+                Set.of(METHOD, HOUSE_MULTIPLIER),
+                column -> (column == METHOD ? row.method() : row.houseMultiplier()) != null);
+        Set<TermColumn> changed = TermColumn.where(
+                stated, column -> !isNew && differs(column, row, state.accounts.terms(id, row.account())));
+        return new Restatement(
+                "account " + row.account(),
+                state.accounts.times,
+                isNew,
+                stated,
+                changed,
+                later -> later.isEmpty()
+                        ? sent
+                        : new AccountChange(
+                                row.account(),
+                                later.contains(METHOD) ? null : row.method(),
+                                row.cash(),
+                                later.contains(HOUSE_MULTIPLIER) ? null : row.houseMultiplier()));
+    }
+
+    private static boolean differs(TermColumn column, AccountChange row, Account present) {
+        return column == METHOD
+                ? row.method() != present.method()
+                : !Objects.equals(row.houseMultiplier(), present.houseMultiplier());
+    }
+
+    /** Terms that wait in suspense are later than those in force, so a row is compared with them. */
+    private Restatement ofTerms(int id, Input sent, boolean isDated) {
+        InstrumentChange row = sent instanceof Instrument whole ? InstrumentChange.of(whole) : (InstrumentChange) sent;
+        Set<TermColumn> stated = TermColumn.where(
+                TermColumn.ofInstruments(), column -> sent instanceof Instrument || column.cellOf(row) != null);
+        Instrument old = switch (state.suspense.like(sent)) {
+            case Instrument waiting -> waiting;
+            case InstrumentChange waiting -> waiting.applyTo(null, state.instruments::defined);
+            case null, default -> state.instruments.defined(row.instrument());
+        };
+        TermTimes times = state.latestTerms.ofInstruments;
+        if (old == null) {
+            return new Restatement(row.instrument(), times, true, stated, Set.of(), _ -> sent);
+        }
+        Version version = state.versions.active();
+        Instrument given = sent instanceof Instrument whole ? whole : row.applyTo(old, state.instruments::defined);
+        Set<TermColumn> changed = differences(
+                old.asIn(version),
+                state.adjustments.inPresentShares(
+                        id, given.named(old.instrument()).asIn(version), version));
+        // A new kind resets columns that its row leaves empty.
+        stated.addAll(changed);
+        if (!isDated && hasTicked(id)) {
+            changed.remove(TermColumn.PRICE);
+        }
+        return new Restatement(row.instrument(), times, false, stated, changed, later -> {
+            if (later.isEmpty()) {
+                return sent;
+            }
+            InstrumentChange rest = TermColumn.only(TermColumn.where(stated, column -> !later.contains(column)), row);
+            return sent instanceof Instrument
+                    ? rest.then(TermColumn.only(later, InstrumentChange.of(old)))
+                            .applyTo(null, _ -> null)
+                    : rest;
+        });
+    }
+
+    /** The opening price then changes no figure. */
+    private boolean hasTicked(int id) {
+        return state.instruments.isListed(id)
+                && state.instruments.latestTick(id).timeNs() != ListedInstrument.NEVER_TICKED;
+    }
+
+    /** Two names of one underlying, currency or class make no difference. */
+    Set<TermColumn> differences(Instrument one, Instrument other) {
+        InstrumentChange first = InstrumentChange.of(one);
+        InstrumentChange second = InstrumentChange.of(other);
+        return TermColumn.where(
+                TermColumn.ofInstruments(), column -> !Objects.equals(meaning(column, first), meaning(column, second)));
+    }
+
+    private @Nullable Object meaning(TermColumn column, InstrumentChange row) {
+        Object cell = column.cellOf(row);
+        return column.namesAnInstrument() && cell instanceof String name
+                ? state.names.instruments().symbol(name)
+                : cell;
+    }
+
+    private Restatement ofVector(int id, Scenarios vector) {
+        boolean isListed = state.instruments.isListed(id);
+        Input waiting = state.suspense.like(vector);
+        boolean isNew = isListed ? state.instruments.get(id).scenarios().isEmpty() : waiting == null;
+        boolean isSame = isListed
+                ? !isNew && state.instruments.isOption(id) && new Vectors(state).isRepeat(id, vector)
+                : vector.equals(waiting);
+        return ofOne(vector.instrument(), vector, SCENARIOS, isNew, isSame);
+    }
+
+    private Restatement ofOne(String name, Input sent, TermColumn column, boolean isNew, boolean isSame) {
+        Set<TermColumn> stated = EnumSet.of(column);
+        return new Restatement(
+                name, state.latestTerms.ofInstruments, isNew, stated, isNew || isSame ? Set.of() : stated, _ -> sent);
+    }
+}

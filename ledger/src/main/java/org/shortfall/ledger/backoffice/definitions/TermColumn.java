@@ -1,0 +1,151 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.RatesChange;
+import org.shortfall.model.RiskTerms;
+
+/** Each value that has a {@code stated_at} of its own. Snapshots hold their places in this list, so only add at the end. */
+@SuppressWarnings({"ImmutableEnumChecker", "EnumOrdinal"}) // The functions have no state.
+public enum TermColumn {
+    METHOD,
+    HOUSE_MULTIPLIER,
+    SCENARIOS,
+    OVERRIDE,
+    CONFIRMATION,
+    KIND(InstrumentChange::kind),
+    PRICE(InstrumentChange::price),
+    MULTIPLIER(InstrumentChange::multiplier),
+    UNDERLYING(InstrumentChange::underlying),
+    STRIKE(InstrumentChange::strike),
+    EXPIRY(InstrumentChange::expiry),
+    CONTRACT_MARGIN(InstrumentChange::contractMargin),
+    LONG_RATE(row -> row.rates().longRate()),
+    SHORT_RATE(row -> row.rates().shortRate()),
+    OPTION_RATE(row -> row.rates().optionRate()),
+    MOVE_DOWN(row -> row.rates().moveDown()),
+    MOVE_UP(row -> row.rates().moveUp()),
+    ADDON_RATE(row -> row.rates().addonRate()),
+    MAX_MOVE(row -> row.rates().maxMove()),
+    LEVERAGE(row -> row.rates().leverage()),
+    LIQUID_QUANTITY(InstrumentChange::liquidQuantity),
+    CURRENCY(InstrumentChange::currency),
+    FEED(InstrumentChange::feed),
+    DELIVERABLE(InstrumentChange::deliverable),
+    CLASS(row -> row.risk().riskClass()),
+    GROUP(row -> row.risk().group()),
+    OFFSET(row -> row.risk().offset()),
+    SPREAD_MARGIN(row -> row.risk().spreadMargin()),
+    VOLATILITY(row -> row.risk().volatility()),
+    INTEREST_RATE(row -> row.risk().interestRate()),
+    YIELD(row -> row.risk().dividendYield()),
+    SETTLES(row -> row.risk().settles()),
+    STYLE(row -> row.risk().style()),
+    EXPIRES_AT(row -> row.risk().expiresAtNs()),
+    MAX_QUIET(row -> row.risk().maxQuietDays());
+
+    private static final TermColumn[] ALL = values();
+
+    private final @Nullable Function<InstrumentChange, @Nullable Object> reader;
+
+    TermColumn() {
+        reader = null;
+    }
+
+    TermColumn(Function<InstrumentChange, @Nullable Object> reader) {
+        this.reader = reader;
+    }
+
+    /** The columns of a file of instruments. */
+    static Set<TermColumn> ofInstruments() {
+        return where(Arrays.asList(ALL), column -> column.reader != null);
+    }
+
+    public static Set<TermColumn> where(Collection<TermColumn> columns, Predicate<TermColumn> test) {
+        Set<TermColumn> found = EnumSet.noneOf(TermColumn.class);
+        columns.stream().filter(test).forEach(found::add);
+        return found;
+    }
+
+    static long maskOf(Set<TermColumn> columns) {
+        return columns.stream().mapToLong(TermColumn::bit).sum();
+    }
+
+    static Set<TermColumn> in(long mask) {
+        return where(Arrays.asList(ALL), column -> (mask & column.bit()) != 0);
+    }
+
+    static String labels(Set<TermColumn> columns) {
+        return columns.stream().map(TermColumn::label).collect(Collectors.joining(", "));
+    }
+
+    /** The row with its other cells empty. */
+    static InstrumentChange only(Set<TermColumn> kept, InstrumentChange row) {
+        RatesChange rates = row.rates();
+        RiskTerms risk = row.risk();
+        return new InstrumentChange(
+                row.instrument(),
+                KIND.ifIn(kept, row.kind()),
+                PRICE.ifIn(kept, row.price()),
+                MULTIPLIER.ifIn(kept, row.multiplier()),
+                UNDERLYING.ifIn(kept, row.underlying()),
+                STRIKE.ifIn(kept, row.strike()),
+                EXPIRY.ifIn(kept, row.expiry()),
+                CONTRACT_MARGIN.ifIn(kept, row.contractMargin()),
+                new RatesChange(
+                        LONG_RATE.ifIn(kept, rates.longRate()),
+                        SHORT_RATE.ifIn(kept, rates.shortRate()),
+                        OPTION_RATE.ifIn(kept, rates.optionRate()),
+                        MOVE_DOWN.ifIn(kept, rates.moveDown()),
+                        MOVE_UP.ifIn(kept, rates.moveUp()),
+                        ADDON_RATE.ifIn(kept, rates.addonRate()),
+                        MAX_MOVE.ifIn(kept, rates.maxMove()),
+                        LEVERAGE.ifIn(kept, rates.leverage())),
+                LIQUID_QUANTITY.ifIn(kept, row.liquidQuantity()),
+                CURRENCY.ifIn(kept, row.currency()),
+                FEED.ifIn(kept, row.feed()),
+                DELIVERABLE.ifIn(kept, row.deliverable()),
+                new RiskTerms(
+                        CLASS.ifIn(kept, risk.riskClass()),
+                        GROUP.ifIn(kept, risk.group()),
+                        OFFSET.ifIn(kept, risk.offset()),
+                        SPREAD_MARGIN.ifIn(kept, risk.spreadMargin()),
+                        VOLATILITY.ifIn(kept, risk.volatility()),
+                        INTEREST_RATE.ifIn(kept, risk.interestRate()),
+                        YIELD.ifIn(kept, risk.dividendYield()),
+                        SETTLES.ifIn(kept, risk.settles()),
+                        STYLE.ifIn(kept, risk.style()),
+                        EXPIRES_AT.ifIn(kept, risk.expiresAtNs()),
+                        MAX_QUIET.ifIn(kept, risk.maxQuietDays())));
+    }
+
+    /** Null for an empty cell. */
+    @Nullable
+    Object cellOf(InstrumentChange row) {
+        return reader == null ? null : reader.apply(row);
+    }
+
+    boolean namesAnInstrument() {
+        return this == UNDERLYING || this == CURRENCY || this == CLASS;
+    }
+
+    long bit() {
+        return 1L << ordinal();
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    <T> @Nullable T ifIn(Set<TermColumn> kept, @Nullable T value) {
+        return kept.contains(this) ? value : null;
+    }
+}
