@@ -145,8 +145,8 @@ final class LoadCommand extends Subcommand {
             return List.of();
         }
         ClusterInstruments instruments = new ClusterInstruments(cluster);
-        Optional<Catalogue> all =
-                source.toFile().length() <= SMALL_FILE_BYTES && !file.table().describesContracts()
+        // A file of dividends does not name the options that they may adjust.
+        Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES && kind != RowKind.DIVIDENDS && !file.table().describesContracts()
                         ? Optional.empty()
                         : instruments.all();
         return all.orElseGet(() -> instruments.named(file.instrumentsNamed())).underEveryName();

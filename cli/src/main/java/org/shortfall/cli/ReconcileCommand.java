@@ -111,9 +111,10 @@ final class ReconcileCommand extends Subcommand {
 
     private void summarise(List<Break> breaks, Instant cutOff) {
         List<String> heldBack = Break.accountsOf(breaks, Break::heldBack);
-        long unpaid = breaks.stream().filter(Break::unpaidDividends).count();
-        if (unpaid > 0) {
-            err().println("Balances that lack only dividends that are not paid yet, and are held back: " + unpaid);
+        int undated = Break.accountsOf(breaks, Break::unpaidDividends).size();
+        if (undated > 0) {
+            err().println("Accounts that are owed a dividend with no pay date: " + undated
+                    + ". 'shortfall actions' lists those dividends. Load them again with the column pay_date, and run this again.");
         }
         long count = breaks.stream()
                 .filter(each -> !each.unpaidDividends() && !(apply && each.heldBack()))
@@ -123,7 +124,7 @@ final class ReconcileCommand extends Subcommand {
         if (!heldBack.isEmpty()) {
             throw new InvalidInputException(
                     found + ". The breaks of " + TextTable.printable(String.join(", ", heldBack))
-                            + " are held back, as the statement may allow for a later bust or correction, or lack a recent dividend,"
+                            + " are held back, as the statement may allow for a later bust or correction, or lack a dividend with no pay_date,"
                             + " or is from before a merger, a settlement or a change of terms: reconcile a later statement");
         } else if (!apply && count > 0) {
             throw new InvalidInputException(found + "; --apply would book them");

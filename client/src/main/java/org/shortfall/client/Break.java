@@ -9,10 +9,11 @@ import java.util.function.Predicate;
  * A position or a balance on which the cluster and a statement disagree, as of the statement's cut-off.
  *
  * @param instrument empty for a balance
- * @param currency empty for a position
+  * @param currency empty for a position
+ * @param booked for a balance, without the dividends whose pay dates are after the cut-off
  * @param heldBack none of its account's breaks can be booked, as the statement may or may not allow for a bust or
- *     correction that came after its cut-off, or for a recent dividend, or is from before a merger or a change of terms
- * @param unpaidDividends the balance lacks only dividends that are not paid yet, so this break is never booked
+ *     correction that came after its cut-off, or for a dividend with no pay date, or is from before a merger or a change of terms
+ * @param unpaidDividends the account is owed a dividend in this currency that has no pay date, so even a balance that agrees is held back
  */
 public record Break(
         String account,
@@ -34,7 +35,7 @@ public record Break(
         this(account, book, instrument, currency, booked, stated, false);
     }
 
-    /** One that is not a matter of unpaid dividends alone. */
+    /** One that no dividend holds back. */
     public Break(
             String account,
             String book,

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.client.UnpaidDividends.Match;
+
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -36,7 +36,7 @@ import org.shortfall.protocol.service.Inventory.Use;
 /**
  * One account as it is booked and as it is stated: the breaks, and what would mend them. A bust or correction that came
  * after the cut-off may be in the statement all the same. Where it explains a difference exactly, that is no break.
- * A recent dividend that the statement's cash still lacks is a break, but needs no adjustment.
+ * A balance can't be judged while the account is owed a dividend with no pay date, so that holds its breaks back.
  */
 final class Comparison {
     private static final int CENTS = 2;
@@ -56,7 +56,7 @@ final class Comparison {
     private final Function<String, Article> articles;
     private final boolean withCash;
     private final boolean toAdjust;
-    private final boolean isInexact;
+    
     private final SortedMap<String, BigDecimal> bookedCash;
     private final List<Break> breaks = new ArrayList<>(0);
     private final List<OfPosition> positions = new ArrayList<>(0);
@@ -69,7 +69,7 @@ final class Comparison {
     private final Set<String> partlyAmended = new HashSet<>();
 
     private final List<Accrued> dividends;
-    private final List<Accrual> paidDividends = new ArrayList<>(0);
+    
 
     private boolean heldBack;
 
@@ -90,7 +90,7 @@ final class Comparison {
         this.articles = articles;
         this.dividends = dividends;
         this.toAdjust = toAdjust;
-        this.isInexact = isInexact;
+        
         withCash = !stated.cash().isEmpty();
         bookedCash = new TreeMap<>(booked.cash());
         Map<Key, Sides> holdings = new LinkedHashMap<>();
@@ -129,14 +129,14 @@ final class Comparison {
             bookedCash.forEach(
                     (currency, amount) -> compare(currency, amount, statedCash.getOrDefault(currency, ZERO)));
         }
-        heldBack |= isInexact && breaks.stream().anyMatch(found -> !found.unpaidDividends());
+        heldBack |= isInexact && !breaks.isEmpty();
     }
 
     List<Break> breaks() {
         return heldBack ? breaks.stream().map(Break::asHeldBack).toList() : breaks;
     }
 
-    /** Whether a later bust, correction, merger or change of terms, or an unpaid dividend, may explain part of a break, so that no adjustment is certain. */
+    /** Whether a later bust, correction, merger or change of terms, or a dividend with no pay date, may explain part of a break, so that no adjustment is certain. */
     boolean isHeldBack() {
         return heldBack;
     }
@@ -149,12 +149,6 @@ final class Comparison {
         return cash;
     }
 
-    /** As many as one adjustment takes. The next statement finds the rest, and all of them if they may have been other amounts at the cut-off. */
-    List<Accrual> paidDividends() {
-        return isInexact
-                ? List.of()
-                : paidDividends.subList(0, Math.min(paidDividends.size(), StatementAdjustment.MAX_LINES));
-    }
 
     private Key keyOf(String book, String instrument, boolean byBook) {
         return new Key(byBook ? book : "", articles.apply(instrument));
@@ -232,36 +226,19 @@ final class Comparison {
         }
     }
 
+
     private void compare(String currency, BigDecimal booked, BigDecimal stated) {
         BigDecimal change = stated.subtract(booked);
         BigDecimal amended = sum(cashAmendments.stream()
                 .filter(later -> later.currency().equals(currency))
                 .map(Amendment::cash));
-        UnpaidDividends unpaid = new UnpaidDividends(dividends.stream()
-                .filter(each -> each.currency().equals(currency))
-                .toList());
-        Match match = unpaid.match(List.of(change, change.subtract(amended)), roundingOf(stated));
-        if (match == null) {
-            heldBack |= amended.signum() != 0 || partlyAmended.contains(currency) || unpaid.mayExplainPartOf(change);
-            unpaid.all().forEach(each -> paidDividends.add(each.accrual()));
-        } else {
-            match.surelyPaid().forEach(each -> paidDividends.add(each.accrual()));
-            change = match.rest();
+        boolean lacksPayDate = dividends.stream().anyMatch(each -> each.currency().equals(currency));
+        if (!lacksPayDate && Stream.of(change, change.subtract(amended)).anyMatch(rest -> rest.abs().compareTo(roundingOf(stated)) <= 0)) {
+            return;
         }
-        boolean lacksDividends =
-                match != null && match.paid().size() < unpaid.all().size();
-        if (lacksDividends || change.signum() != 0) {
-            breaks.add(new Break(
-                    account,
-                    "",
-                    "",
-                    currency,
-                    Decimals.shortest(booked),
-                    Decimals.shortest(stated),
-                    false,
-                    lacksDividends));
-        }
-        if (toAdjust && change.signum() != 0) {
+        heldBack |= lacksPayDate || amended.signum() != 0 || partlyAmended.contains(currency);
+        breaks.add(new Break(account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated), false, lacksPayDate));
+        if (toAdjust && !lacksPayDate) {
             if (!currency.equals(Instrument.BASE_CURRENCY)
                     && articles.apply(currency).use() != Use.CURRENCY) {
                 throw refusal("has cash in " + currency + ", which is not defined as an instrument of kind fx");

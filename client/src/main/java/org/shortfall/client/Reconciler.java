@@ -230,7 +230,7 @@ public final class Reconciler {
         List<StatementAdjustment> parts = new ArrayList<>();
         boolean done = lines.isEmpty()
                 && account.comparison.cashAdjustments().isEmpty()
-                && account.comparison.paidDividends().isEmpty()
+                
                 && !account.halfLoaded;
         for (int from = 0; !done; from += StatementAdjustment.MAX_LINES) {
             int to = Math.min(lines.size(), from + StatementAdjustment.MAX_LINES);
@@ -245,8 +245,7 @@ public final class Reconciler {
                     lines.subList(from, to),
                     done ? account.comparison.cashAdjustments() : List.of(),
                     operator,
-                    reason,
-                    done ? account.comparison.paidDividends() : null));
+                    reason));
         }
         return parts;
     }

@@ -56,6 +56,8 @@ public final class ActionViews {
                 .with("instrument", dividend.instrument())
                 .withDecimal("amount", dividend.amount())
                 .with("ex_time", Times.toInstant(dividend.exTimeNs()))
+                .with("type", dividend.statesType() ? (dividend.special() ? "special" : "regular") : null)
+                .with("pay_date", dividend.payTimeNs() == 0 ? null : Times.toInstant(dividend.payTimeNs()))
                 .with("paid", paid);
     }
 

@@ -65,6 +65,11 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
         return has(column) ? parseDate(column, required(column)) : null;
     }
 
+    @Override
+    public long timeNsOrNoon(String column) {
+        return required(column).contains(":") ? timeNs(column) : Fields.super.timeNsOrNoon(column);
+    }
+
     static LocalDate parseDate(String column, String text) {
         try {
             return LocalDate.parse(text);

@@ -1,5 +1,7 @@
 package org.shortfall.ledger;
 
+import java.math.BigDecimal;
+import org.shortfall.ledger.actions.PayDates;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +77,8 @@ public final class FrozenHoldings {
     private final Map<Integer, Long> settledNs;
     private final Map<Integer, PaidDividends> dividends;
 
-    private final ByAccount<Closed> cutOffs;
+    private final PayDates payDates;
+ private final ByAccount<Closed> cutOffs;
     private final ByAccount<Load> loads;
     private final ByAccount<UndatedOpenings.Known> openings;
     private final ByAccount<Shown> history;
@@ -104,7 +107,8 @@ public final class FrozenHoldings {
         settledNs = state.postings.settlementTimes();
         dividends = state.dividends.allPaid();
 
-        cutOffs = state.cutOffs.copy();
+        payDates = state.dividends.payDates();
+ cutOffs = state.cutOffs.copy();
         loads = state.loads.latest.copy();
         openings = state.undated.times.copy();
         history = state.history.accounts.copy();
@@ -166,6 +170,12 @@ public final class FrozenHoldings {
     }
 
     private Inventory.Packed pack(int account, Book scratch, int copy, Inventory.Packer packer, LaterPostings later) {
+        scratch.history().accruals(copy).forEach((accrual, amount) -> {
+            BigDecimal unpaid = payDates.unpaidAt(accrual, amount, cutOffNs);
+            if (unpaid.signum() != 0) {
+                scratch.addCash(copy, currencyIdOf(accrual.instrument()), unpaid.negate());
+            }
+        });
         Holdings holdings = scratch.holdings(copy);
         holdings.cash().forEach(packer::cash);
         for (Lot lot : holdings.lots()) {
@@ -187,16 +197,18 @@ public final class FrozenHoldings {
                 later.isInexact(account),
                 later.amendmentsOf(account, names.books()),
                 scratch.history().accruals(copy).entrySet().stream()
-                        .filter(each -> each.getKey().mayBeUnpaidAt(cutOffNs))
+                        .filter(each -> payDates.isUnknownAt(each.getKey(), cutOffNs))
                         .map(each -> new Inventory.Accrued(
                                 each.getKey(), currencyOf(each.getKey().instrument()), each.getValue()))
                         .toList(),
                 packer.take());
     }
 
-    private String currencyOf(int instrument) {
-        int currency =
-                market.listing(names.instruments().survivor(instrument)).terms().currency();
+    private int currencyIdOf(int instrument) {
+        return market.listing(names.instruments().survivor(instrument)).terms().currency();
+    }
+
+    private String currencyOf(int instrument) { int currency = currencyIdOf(instrument);
         return currency == Terms.USD
                 ? Instrument.BASE_CURRENCY
                 : names.instruments().name(currency);

@@ -9,7 +9,7 @@ import java.util.Comparator;
  * @param instrument the shard's id for it
  */
 public record Accrual(long exTimeNs, int instrument) implements Comparable<Accrual> {
-    /** A dividend is taken to have been paid this long after its ex time. */
+    /** A dividend with no pay date is taken to have been paid this long after its ex time. */
     public static final long LONGEST_NS = Duration.ofDays(90).toNanos();
 
     private static final Comparator<Accrual> ORDER =

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeNs see {@link Times}, or zero if it is not known, which flags an account that has a cut-off. It only
  *     places the movement before or after a cut-off, and is no part of the content that a repeat must match
- * @param purpose null if it is not stated, and its size then decides whether it may be a dividend's payment. It is no part of
- *     that content either
+ * @param purpose null if it is not stated, which flags an account that is owed a dividend. It is no part of that content
+ *     either, so the movement can be sent again with its purpose
  */
 public record CashMovement(
         String source,
@@ -20,6 +20,10 @@ public record CashMovement(
         @Added long timeNs,
         @Added @Nullable Purpose purpose)
         implements Input.ForAccount {
+    public static final String PAYS_A_DIVIDEND =
+            "purpose 'dividend' would count that money twice, as an account has each dividend from its ex time:"
+                    + " leave the payment out, and load the dividend itself. Send any other part under its own purpose";
+
     /** The names are stored. */
     public enum Purpose {
         DEPOSIT,
@@ -27,7 +31,7 @@ public record CashMovement(
         TRANSFER,
         INTEREST,
         FEE,
-        /** All or part of it pays a dividend or a coupon. */
+        /** All or part of it pays a dividend or a coupon. It is refused, because a {@link Dividend} books that money. */
         DIVIDEND
     }
 
@@ -37,6 +41,10 @@ public record CashMovement(
         Limits.name("account", account);
         amount = Limits.amount("amount", amount);
         Limits.name("currency", currency);
+    }
+
+    public NumberedId id() {
+        return new NumberedId(source, sequence);
     }
 
     /** A movement with no stated purpose. */

@@ -165,7 +165,15 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNLISTED_ACCOUNT(
                 Flag.INCOMPLETE,
                 true,
-                "it traded on a FIX session that does not list it, so a gap there may not have flagged it: add it to the session's accounts");
+                "it traded on a FIX session that does not list it, so a gap there may not have flagged it: add it to the session's accounts"),
+        NO_PURPOSE(
+                Flag.INCOMPLETE,
+                true,
+                "this cash states no purpose, so it may include a dividend that the account already has: send it again with its purpose, or send the dividend's part back as an opposite movement and dismiss this"),
+        NO_PAY_DATE(
+                Flag.INCOMPLETE,
+                true,
+                "this dividend states no pay date, so a statement may or may not have included it: send it again with pay_date, and reconcile the account again");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -221,7 +229,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
             return this == FORGOTTEN_IN_DOUBT
                     || this == DIVIDEND_TWICE
                     || this == DIVIDEND_ON_STATED_SHARES
-                    || this == DIVIDEND_IN_BREAK
+                    || this == DIVIDEND_IN_BREAK || this == NO_PURPOSE || this == NO_PAY_DATE
                     || this == UNCLEAR_ORDER
                     || this == DIVIDEND_ON_OLD_SHARES;
         }

@@ -21,6 +21,12 @@ public enum RuleChange {
     INDEX_OPTIONS_STATE_SETTLEMENT(V6, "An index option states when it settles, unless its root is a known one."),
 
     // Cash, dividends and settlements.
+    CASH_KNOWN_BY_PURPOSE(
+            V6, "Cash with no purpose flags an account that is owed a dividend, and a dividend's payment is refused."),
+    PAY_DATES(V6, "A statement includes a dividend exactly when its cut-off is past the dividend's pay date."),
+    STATED_DIVIDEND_TYPES(V6, "A dividend that states no type flags the options on its stock."),
+    SETTLED_AT_THE_FIXING(V6, "An option is settled at exactly its intrinsic value at the underlying's fixing."),
+    TIMES_OF_EXPIRY(V6, "An unsettled contract is flagged from its time of expiry, which is needed outside USD."),
 
     // Openings and the times of inputs.
     SUPERSEDED_PRICES(V6, "A price that a later one supersedes is refused, and is no longer called a duplicate."),

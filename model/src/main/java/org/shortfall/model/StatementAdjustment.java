@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param run random, and the same for all parts of one account's breaks
  * @param part counts from zero. The account is incomplete until the last part
  * @param reason names the statement, for the record
- * @param paidDividends the accruals that the statement's cash includes, which no later one may lack
+ * @param paidDividends up to version 5, the accruals that the statement's cash was taken to include. Leave it null
  */
 public record StatementAdjustment(
         String account,

@@ -52,6 +52,10 @@ public final class Times {
                 : reportedNs;
     }
 
+    public static long noonNs(LocalDate date, ZoneId zone) {
+        return toNs(date.atTime(LocalTime.NOON).atZone(zone).toInstant());
+    }
+
     public static Instant toInstant(long timeNs) {
         return Instant.ofEpochSecond(0, timeNs);
     }

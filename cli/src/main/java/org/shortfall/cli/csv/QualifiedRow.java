@@ -359,6 +359,12 @@ final class QualifiedRow implements Fields {
         return isTrade ? time().tradeTimeNs(this::kindTraded, spelling.sessionStart()) : time().timeNs();
     }
 
+    @Override
+    public long timeNsOrNoon(String column) {
+        Written cell = row.dates().withoutIdleMidnight(row.dates().read(column, row.cell(column)));
+        return cell.time() == null ? Times.noonNs(cell.day(), row.dates().zoneOfDay(cell)) : row.dates().timeNs(cell);
+    }
+
     private @Nullable Kind kindTraded() {
         Instrument traded = instrument();
         Instrument under = traded == null || traded.underlying() == null ? null : directory.find(traded.underlying());

@@ -41,6 +41,7 @@ final class References {
     private final Map<String, Instrument> inCluster;
     private final Set<String> futures = new HashSet<>();
     private final Set<String> indexes = new HashSet<>();
+    private final Set<String> underlyings = new HashSet<>();
     private final Map<String, Set<String>> stocksByClass = new HashMap<>();
 
     References(Collection<Instrument> defined) {
@@ -68,6 +69,9 @@ final class References {
     }
 
     private void define(Instrument instrument) {
+        if (instrument.kind().isOption() && instrument.underlying() != null) {
+            underlyings.add(instrument.underlying());
+        }
         if (instrument.kind() == Kind.FUTURE) {
             futures.add(instrument.instrument());
         }
@@ -107,9 +111,7 @@ final class References {
                     throw new InvalidInputException(Validator.notAStock(split.instrument()));
                 }
             }
-            case Dividend dividend ->
-                Validator.dividend(
-                        dividend.instrument(), require(dividend.instrument()).kind());
+            case Dividend dividend -> checkDividend(dividend);
             // A repeat may name a symbol that the option has lost, so only the shard can say that it is undefined.
             case OptionAdjustment row
             when instruments.containsKey(row.instrument()) ->
@@ -190,6 +192,15 @@ final class References {
             throw new InvalidInputException(
                     "the class '" + name
                             + "' names no instrument and looks like an asset class, but a class here is what nets in full, such as an index and its funds: use --ignore-column class");
+        }
+    }
+
+    private void checkDividend(Dividend dividend) {
+        String name = dividend.instrument();
+        Validator.dividend(name, require(name).kind());
+        if (!dividend.statesType() && dividend.amount() > 0 && underlyings.contains(name)) {
+            throw new InvalidInputException(name
+                    + " has options, which a special dividend adjusts: add the column type, or give --set type=regular");
         }
     }
 

@@ -26,6 +26,10 @@ const ENDINGS = {
   unadjusted_option:
     "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",
   undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
+  no_purpose:
+    "Send the movement again with its purpose (shortfall load cash).\n" +
+    "If it paid a dividend, send that much back as an opposite movement, and dismiss this.",
+  no_pay_date: "Load the dividend again with its pay_date, and then reconcile the account again.",
   late_split: CONFIRM,
   late_dividend: CONFIRM,
   disputed_action: `Mend what refused the action, and load it again. Otherwise: ${CONFIRM}`,

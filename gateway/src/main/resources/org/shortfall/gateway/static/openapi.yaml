@@ -956,7 +956,7 @@ components:
         side: {type: string, enum: [credit, debit], description: Signs an unsigned amount}
         currency: {$ref: "#/components/schemas/Name"}
         time: {type: string, format: date-time, description: "Places it before or after a statement's cut-off. Without it, an account that has one is flagged"}
-        purpose: {type: string, enum: [deposit, withdrawal, transfer, interest, fee, dividend], description: "Without it, an amount near an unpaid dividend's flags the account"}
+        purpose: {type: string, enum: [deposit, withdrawal, transfer, interest, fee], description: "Without it, an account that is owed a dividend is flagged until the movement is sent again with it. Leave the payments of dividends out"}
     Split:
       type: object
       additionalProperties: false
@@ -1010,7 +1010,8 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Decimal"}
         ex_time: {type: string, format: date-time}
-        type: {type: string, enum: [regular, cash, special]}
+        type: {type: string, enum: [regular, cash, special], description: "Without it, the options on the stock are flagged until the dividend is sent again with it"}
+        pay_date: {type: string, description: "A date, meaning its noon in UTC, or a time. Statements from then on include the cash. Without it, the holders' statements are held back"}
     Delivery:
       type: object
       additionalProperties: false
@@ -1030,6 +1031,7 @@ components:
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
         price: {$ref: "#/components/schemas/Decimal"}
+        underlying_price: {$ref: "#/components/schemas/Decimal", description: "For an option, the underlying's fixing. It is needed unless the underlying's closing mark gives exactly this price, and always for an index option at or in the money"}
     Override:
       type: object
       additionalProperties: false
@@ -1106,6 +1108,8 @@ components:
               instrument: {$ref: "#/components/schemas/Name"}
               amount: {$ref: "#/components/schemas/Decimal"}
               ex_time: {type: string, format: date-time}
+              type: {type: [string, "null"], description: "regular or special"}
+              pay_date: {type: [string, "null"], format: date-time}
               paid: {type: boolean}
         aliases:
           type: array
@@ -1243,11 +1247,11 @@ components:
         as_of: {type: string, format: date-time}
         unpaid_dividends:
           type: array
-          description: The accounts with a balance that lacks only dividends that are not paid yet. That break is not booked
+          description: The accounts that are held back because they are owed a dividend with no pay_date
           items: {$ref: "#/components/schemas/Name"}
         held_back:
           type: array
-          description: The accounts whose breaks are not booked, as a later bust or correction, or an unpaid dividend, may explain part of them
+          description: The accounts whose breaks are not booked, as a later bust or correction, or a dividend with no pay_date, may explain part of them
           items: {$ref: "#/components/schemas/Name"}
         breaks:
           type: array

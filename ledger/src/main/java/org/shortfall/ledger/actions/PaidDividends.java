@@ -12,11 +12,13 @@ import org.shortfall.model.Multiplier;
 /**
  * Dividends of one instrument, and what they are worth to a holding. Accounts always hold exactly this for their trades
  * from before each ex time, so the order of arrival does not matter.
+ *
+ * @param keptNs how long after its ex time an account must remember what a dividend has paid it
  */
 public record PaidDividends(
         DividendTotals totals,
         Multiplier multiplier,
-        @Nullable SplitHistory splits) {
+        @Nullable SplitHistory splits, long keptNs) {
     /** What a lot receives if it is held from this time on. Its quantity is in the shares of that time. */
     public BigDecimal onLot(BigDecimal quantity, long sinceNs) {
         List<BigDecimal> byEra = new ArrayList<>(List.of(quantity));

@@ -19,6 +19,7 @@ public enum Wording {
     TRADE_IN_BOOK("%s at %s in book %s"),
     AT_ANOTHER_TIME("%s, dated %s: the original has the same figures and another time"),
     CASH("cash of %s %s"),
+    PAYS_A_DIVIDEND("%s, whose purpose is dividend: send any other part of it under that number, or dismiss this"),
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),
     GAP("gap %s"),
@@ -86,6 +87,8 @@ public enum Wording {
     // Expiry.
     EXPIRED_ON("it expired on %s"),
     UNDERLYING_SETTLED("its underlying has been settled"),
+    EXPIRED_AT("it expired at %s"),
+    NO_TIME_OF_EXPIRY("it expires on %s and may already have done so, as it is not in USD: state its expires_at"),
 
     // Corporate actions and terms.
     AFTER_SPLIT("a split of %s for %s"),
@@ -95,6 +98,7 @@ public enum Wording {
     MERGED_AT_OTHER_PRICE(
             "%s was merged share for share at another price: if a ratio is missing, reconcile the holders; then confirm it"),
     AFTER_DIVIDEND("a dividend of %s"),
+    AFTER_UNTYPED_DIVIDEND("a dividend that may be special: send it again with its type"),
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),
     CONTRADICTS_SYMBOL("its right, strike or expiry is not that of its symbol: correct its terms"),

@@ -1,5 +1,9 @@
 package org.shortfall.ledger.effects;
 
+import java.util.Comparator;
+import java.util.function.Predicate;
+import org.shortfall.ledger.actions.PayDates;
+import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -145,7 +149,7 @@ public sealed interface AccountEffect extends Effect {
                 BigDecimal amount = isExact && era < byEra.size()
                         ? terms.worth(dividend, byEra.get(era), exTimeNs)
                         : terms.worth(dividend, byEra.getFirst(), timeNs);
-                target.history().accrue(account, new Accrual(exTimeNs, instrument), amount);
+                target.history().accrue(account, new Accrual(exTimeNs, instrument), amount, terms.keptNs());
             }
         }
     }
@@ -171,6 +175,53 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    /**
+     * Flags each of these cash movements if the account is owed a dividend that it could include.
+     *
+     * @param chosen the dividends to consider
+     * @param amended those that a bust or correction has changed, which a bank may have paid though none is owed now
+     */
+    record CashWithNoPurpose(List<UnlabelledCash> movements, PayDates payDates, Predicate<Accrual> chosen, List<Accrual> amended, long position)
+            implements AccountEffect {
+        /** An account's further movements share one doubt. */
+        private static final int MOST_NAMED = 256;
+
+        @Override
+        public void applyTo(Book target, int account) {
+            // Each doubt names the dividend that is paid last, because the statement that includes that one ends it.
+            List<Accrual> owed = Stream.concat(target.history().accruals(account).keySet().stream(), amended.stream())
+                    .filter(chosen)
+                    .sorted(Comparator.comparingLong(payDates::paidNs).reversed())
+                    .toList();
+            for (UnlabelledCash cash : movements) {
+                owed.stream()
+                        .filter(dividend -> payDates.mayBeCreditedAt(dividend, cash.timeNs())
+                                && target.market().listing(dividend.instrument()).terms().currency() == cash.currency())
+                        .findFirst()
+                        .ifPresent(dividend -> raise(target, account, cash, dividend));
+            }
+        }
+
+        private void raise(Book target, int account, UnlabelledCash cash, Accrual dividend) {
+            UnlabelledCash named = target.noted().of(account).size() < MOST_NAMED ? cash : cash.unnamed();
+            target.noted().raise(account, new NotedDoubt(
+                    Reason.Cause.NO_PURPOSE,
+                    dividend.instrument(),
+                    payDates.payerOf(dividend),
+                    dividend.exTimeNs(),
+                    named.isNamed() ? named.position() : position,
+                    named.name()));
+        }
+    }
+
+    /** Ends the doubts about the cash movement of this name. */
+    record PurposeStated(String name) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.noted().end(account, doubt -> doubt.cause() == Reason.Cause.NO_PURPOSE && doubt.input().equals(name));
+        }
+    }
+
     record Noted(NotedDoubt doubt) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
@@ -184,18 +235,17 @@ public sealed interface AccountEffect extends Effect {
      *
      * @param includes whether it surely has an action of this time
      */
-    record Reconciled(long cutOffNs, LongPredicate includes) implements AccountEffect {
+    record Reconciled(long cutOffNs, LongPredicate includes, PayDates payDates) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
             target.noted().end(account, doubt -> includes.test(doubt.timeNs()) && !outlasts(doubt, target, account));
         }
 
         private boolean outlasts(NotedDoubt doubt, Book target, int account) {
-            return doubt.accrual().mayBeUnpaidAt(cutOffNs)
-                    && switch (doubt.cause()) {
-                        case UNCLEAR_ORDER -> false;
+            return payDates.mayBeUnpaidAt(doubt.accrual(), cutOffNs) && switch (doubt.cause()) { case UNCLEAR_ORDER -> false;
+ case NO_PAY_DATE -> payDates.isUnknownAt(doubt.accrual(), cutOffNs);
                         // The account may lack these, and so may any statement until their pay dates.
-                        case DIVIDEND_ON_STATED_SHARES, DIVIDEND_IN_BREAK -> true;
+                        case DIVIDEND_ON_STATED_SHARES, DIVIDEND_IN_BREAK, NO_PURPOSE -> true;
                         default -> target.history().accruals(account).containsKey(doubt.accrual());
                     };
         }

@@ -302,7 +302,8 @@ public sealed interface BookEffect extends Effect {
 
         public enum Lack implements Finding {
             HAS_IT,
-            LACKED,
+/** It has the cash, and must still note what the dividend paid it. */
+STATED, LACKED,
             UNKNOWN
         }
 
@@ -343,8 +344,7 @@ public sealed interface BookEffect extends Effect {
                 if (found instanceof AsBreak(long position)) {
                     book.history().take(account, new TakenBreak(position, currency, doubt.accrual()));
                 } else if (found != Lack.HAS_IT) {
-                    book.addCash(account, currency, amount);
-                    book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
+                    if (found != Lack.STATED) { book.addCash(account, currency, amount); } book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount, terms.keptNs());
                 }
             });
         }

@@ -51,7 +51,7 @@ import org.shortfall.ledger.backoffice.splits.UndatedFills;
 import org.shortfall.ledger.backoffice.statements.BookedBreaks;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
-import org.shortfall.ledger.backoffice.statements.PossiblePayments;
+import org.shortfall.ledger.backoffice.statements.DividendPayments;
 import org.shortfall.ledger.backoffice.statements.StatedActions;
 import org.shortfall.ledger.backoffice.statements.StatementHistory;
 import org.shortfall.ledger.backoffice.statements.Statements;
@@ -128,7 +128,7 @@ public final class Sections {
     public final Statements statements;
     public final StatementHistory history;
     public final StatedActions statedActions;
-    public final PossiblePayments payments;
+    public final DividendPayments payments;
     public final PriceDoubts prices;
     public final Repricing repricing;
     final PriceChain priceChain = new PriceChain();
@@ -184,7 +184,7 @@ public final class Sections {
         statements = new Statements(this, effects);
         history = new StatementHistory(this);
         statedActions = new StatedActions(this, effects);
-        payments = new PossiblePayments(this, effects);
+        payments = new DividendPayments(this, effects);
         prices = new PriceDoubts(this, effects);
         repricing = new Repricing(this, effects);
         expired = new ExpiredInstruments(this, effects);
@@ -280,6 +280,7 @@ public final class Sections {
         sections.put(Part.OPENING_CASH, openingCash.amounts);
         sections.put(Part.DATED_POSTINGS, postings);
         sections.put(Part.OLD_PAYMENTS, postings.oldPayments);
+        sections.put(Part.UNLABELLED_CASH, payments.unlabelled.accounts);
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
         sections.put(Part.STATEMENT_HISTORY, history.accounts);
         sections.put(Part.OPENING_TIMES, undated.times);

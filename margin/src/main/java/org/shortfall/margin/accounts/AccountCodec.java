@@ -31,7 +31,7 @@ import org.shortfall.model.Reason;
  * accrual  = ex time, instrument, big with all the decimals of cash
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
- * doubt    = cause as text, instrument, name, time, position. With flag 256, a count and these follow the cash
+ * doubt    = cause as text, instrument, name, time, position, [input]. With flag 256, a count and these follow the cash
  * taken    = position, currency + 1, ex time, instrument. With flag 512, a count and these come last
  * past     = instrument, book, split, big
  * provenance = count, fingerprint less the one before..., count, (instrument, book, zigzag price)...,
@@ -153,6 +153,7 @@ public final class AccountCodec {
             putBytes(doubt.name().getBytes(StandardCharsets.UTF_8));
             put(doubt.timeNs());
             put(doubt.position());
+ if (NotedDoubt.namesAnInput(doubt.cause())) { putBytes(doubt.input().getBytes(StandardCharsets.UTF_8)); }
         }
     }
 
@@ -257,8 +258,8 @@ public final class AccountCodec {
             account.cash(Math.toIntExact(get(in) - 1)).add(getBig(in, cashPlaces(fractions)));
         }
         for (long left = (flags & DOUBTS) == 0 ? 0 : get(in); left > 0; left--) {
-            account.provenance.raise(
-                    new NotedDoubt(Reason.Cause.named(getText(in)), (int) get(in), getText(in), get(in), get(in)));
+            Reason.Cause cause = Reason.Cause.named(getText(in));
+ account.provenance.raise( new NotedDoubt(cause, (int) get(in), getText(in), get(in), get(in), NotedDoubt.namesAnInput(cause) ? getText(in) : ""));
         }
         readLots(in, account.lots, fractions);
         for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {

@@ -11,10 +11,20 @@ import org.shortfall.model.Times;
  * @param name the instrument's when the doubt was raised
  * @param timeNs the action's
  * @param position that of the input that raised it
+ * @param input names the cash movement that is in doubt, and is empty for any other cause
  */
-public record NotedDoubt(Reason.Cause cause, int instrument, String name, long timeNs, long position) {
+public record NotedDoubt(Reason.Cause cause, int instrument, String name, long timeNs, long position, String input) {
+    /** One that is about the action alone. */
+    public NotedDoubt(Reason.Cause cause, int instrument, String name, long timeNs, long position) {
+        this(cause, instrument, name, timeNs, position, "");
+    }
+
+    static boolean namesAnInput(Reason.Cause cause) {
+        return cause == Reason.Cause.NO_PURPOSE;
+    }
+
     public Reason reason() {
-        return Reason.of(cause).withInstrument(name).withInput("the action of " + Times.toInstant(timeNs));
+        return Reason.of(cause).withInstrument(name).withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
     }
 
     public Accrual accrual() {
@@ -22,6 +32,6 @@ public record NotedDoubt(Reason.Cause cause, int instrument, String name, long t
     }
 
     boolean isAbout(NotedDoubt other) {
-        return cause == other.cause && accrual().equals(other.accrual());
+        return cause == other.cause && accrual().equals(other.accrual()) && input.equals(other.input);
     }
 }

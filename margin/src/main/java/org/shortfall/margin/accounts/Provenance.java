@@ -20,7 +20,7 @@ public final class Provenance {
     /** What each lot held when it was turned into cash. */
     final SortedMap<Key, BigDecimal> settled = new TreeMap<>(Key.ORDER);
 
-    /** What each recent dividend paid the account, until a statement has included it. */
+    /** What each recent dividend paid the account. Before version 6, a statement that included it ended that. */
     final NavigableMap<Accrual, BigDecimal> accruals = new TreeMap<>();
 
     List<TakenBreak> takenBreaks = List.of();

@@ -61,13 +61,13 @@ final class ActionRows {
         if (!row.has("ex_time")) {
             throw new InvalidInputException("ex_time is missing");
         }
+        boolean isSpecial = isSpecial(row.name("type", "regular"));
         return new Dividend(
                 row.name("source"),
                 row.whole("sequence"),
                 row.name("instrument"),
                 row.price("amount"),
-                row.timeNsOrNow("ex_time"),
-                isSpecial(row.name("type", "regular")));
+                row.timeNsOrNow("ex_time"), isSpecial, row.has("type") && !isSpecial, row.has("pay_date") ? row.timeNsOrNoon("pay_date") : 0);
     }
 
     private static boolean isSpecial(String type) {
@@ -102,7 +102,8 @@ final class ActionRows {
     }
 
     static Expiry expiry(Fields row) {
-        return new Expiry(row.name("instrument"), row.price("price"));
+        Expiry expiry = new Expiry(row.name("instrument"), row.price("price"));
+        return row.has("underlying_price") ? expiry.fixedAt(row.price("underlying_price")) : expiry;
     }
 
     static PriceOverride override(Fields row) {

@@ -1,5 +1,6 @@
 package org.shortfall.model.rows;
 
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -45,6 +46,11 @@ public interface Fields {
 
     default long statedAtNs() {
         return has(Stated.COLUMN) ? Stated.requireTime(timeNsOrNow(Stated.COLUMN)) : Stated.UNDATED;
+    }
+
+    /** A column that holds a date or a time. A date alone means its noon, which lies between two days' cut-offs in most zones. */
+    default long timeNsOrNoon(String column) {
+        return Times.noonNs(Objects.requireNonNull(dateOrNull(column)), ZoneOffset.UTC);
     }
 
     /** How early a row that has no time may be from: the start of its date, or else zero. */

@@ -117,6 +117,9 @@ final class Inputs {
                 row.name("currency", Instrument.BASE_CURRENCY),
                 row.has("time") || row.earliestNs() != 0 ? timeNs : 0,
                 stated(row, "purpose", column -> row.choice(column, CashMovement.Purpose.values())));
+        if (cash.purpose() == CashMovement.Purpose.DIVIDEND) {
+            throw new InvalidInputException(CashMovement.PAYS_A_DIVIDEND);
+        }
         // A file of unsigned amounts may mean this column as their side.
         boolean isPaidOut =
                 cash.purpose() == CashMovement.Purpose.WITHDRAWAL || cash.purpose() == CashMovement.Purpose.FEE;

@@ -20,7 +20,7 @@ import org.shortfall.protocol.ByteWriter;
 
 /**
  * The positions and cash of a shard's accounts, at one position. There may be millions, so each account stays packed
- * until it is {@linkplain #open opened}.
+ * until it is {@linkplain #open opened}. As in a custodian's statement, cash leaves out the dividends whose pay dates are after the cut-off.
  *
  * @param instruments by id
  * @param books by id
@@ -65,7 +65,7 @@ public record Inventory(
      * @param halfLoaded the shard must hear of a statement even if it agrees, as that ends the opening or a doubt
      * @param inexact a merger or a change of terms since the cut-off may have left a difference
      * @param amendments those that were taken out, as they came after the cut-off
-     * @param dividends those up to the cut-off that no statement has included yet
+     * @param dividends those that a statement of this cut-off may or may not include, as they have no pay date
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record Packed(

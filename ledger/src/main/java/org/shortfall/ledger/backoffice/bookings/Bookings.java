@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import org.shortfall.model.Outcome;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.shortfall.ledger.backoffice.splits.OptionSymbols;
 import org.shortfall.ledger.backoffice.statements.CutOffs;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
-import org.shortfall.ledger.backoffice.statements.PossiblePayments;
+import org.shortfall.ledger.backoffice.statements.DividendPayments;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
@@ -54,7 +55,7 @@ public final class Bookings {
     private final SuspectFills suspectFills;
     private final Repeats repeats;
     private final OptionSymbols symbols;
-    private final PossiblePayments payments;
+    private final DividendPayments payments;
     final TradeCharges charges;
     public final Effects effects;
 
@@ -178,8 +179,11 @@ public final class Bookings {
         StatedTime stated = times.of(account, cash.timeNs());
         IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, stated);
         if (seen != IdentityMatch.NEW) {
-            return repeats.of(seen, new NumberedId(cash.source(), cash.sequence()), fingerprint, cash);
-        }
+            Verdict verdict = repeats.of(seen, cash.id(), fingerprint, cash);
+ if (verdict.outcome() == Outcome.DUPLICATE) { payments.repeated(account, cash); }
+ return verdict; }
+ Verdict refusal = payments.refusal(account, cash);
+ if (refusal != null) { return refusal; }
         if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
             return instruments.notACurrency(currency);
         }
@@ -187,8 +191,8 @@ public final class Bookings {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
         identities.save(source, cash.sequence(), fingerprint, stated.toSaveNs(), account);
-        place(progress.position(), cash);
-        return Verdict.SAVED;
+        payments.saved(account, cash, timeOf(cash));
+ place(progress.position(), cash); return Verdict.SAVED;
     }
 
     /** Undoes a trade that was placed: takes it out of suspense, or books its opposite at the trade's own time. */
@@ -335,7 +339,7 @@ public final class Bookings {
         long postedNs = undated.postedNs(account, cash, timeOf(cash));
         Paid paid = new Paid(account, currency, cash.amount(), postedNs, payments.kept(cash.purpose()));
         postings.add(posting.apply(paid));
-        payments.moved(paid);
+        payments.moved(cash, paid);
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
         undated.moved(account, currency, cash.timeNs() != 0);

@@ -55,7 +55,7 @@ public final class Acceptance {
      */
     public void add(Input input, Verdict verdict) {
         List<DisputedAction> disputes = state.disputes.takeNew();
-        List<Dividend> madeSpecial = state.payer.takeMadeSpecial();
+        List<Dividend> completed = state.payer.takeCompleted();
         TermsDoubt ofTerms = state.mergedTerms.takeNews();
         if (!toCarry) {
             return;
@@ -79,8 +79,8 @@ public final class Acceptance {
             inputs.add(ofTerms);
         }
         inputs.addAll(disputes);
-        inputs.addAll(madeSpecial);
-        anyHolds |= carried != null || !disputes.isEmpty() || !madeSpecial.isEmpty();
+        inputs.addAll(completed);
+        anyHolds |= carried != null || !disputes.isEmpty() || !completed.isEmpty();
     }
 
     /** The next input's figures bear no time, and are in this shard's present shares. */

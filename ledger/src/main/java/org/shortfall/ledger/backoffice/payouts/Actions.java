@@ -60,7 +60,7 @@ public final class Actions {
             return instruments.negativePrice(id);
         }
         String misprint = state.versions.has(RuleChange.CHECKED_SETTLEMENTS) && !state.propagation.isTaking()
-                ? new PayoutCheck(state).ofSettlement(id, expiry.price())
+                ? new PayoutCheck(state).ofSettlement(id, expiry.price(), expiry.underlyingPrice())
                 : null;
         if (misprint != null) {
             return Verdict.refused(misprint);
@@ -71,7 +71,7 @@ public final class Actions {
                 terms.multiplier(),
                 expiry.price(),
                 (expiry.lapsesInTheMoney() && state.propagation.isTaking())
-                        || state.prices.lapses.isDoubtful(id, expiry.price()));
+                        || new Fixings(state, id).isExercised(expiry.price(), expiry.underlyingPrice()) || state.prices.lapses.isDoubtful(id, expiry.price()));
         adjustments.set(id, adjustment.settledAt(settlement));
         if (settlement.awaitsDeliveries()) {
             state.prices.lapses.raise(id);
@@ -86,6 +86,7 @@ public final class Actions {
         state.expired.settled(id);
         return Verdict.SAVED;
     }
+
 
     public Verdict override(PriceOverride override) {
         int id = overridden(override);

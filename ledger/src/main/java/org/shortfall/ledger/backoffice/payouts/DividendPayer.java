@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.ledger.backoffice.statements.StatedShares;
+import org.shortfall.ledger.legacy.BreaksAsDividends;
+import org.shortfall.ledger.backoffice.splits.OwedTerms;
+import org.shortfall.ledger.actions.PayDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,7 +66,7 @@ public final class DividendPayer {
     private long accruedAt;
 
     /** It is empty between inputs. */
-    private final List<Dividend> madeSpecial = new ArrayList<>();
+    private final List<Dividend> completed = new ArrayList<>();
 
     public DividendPayer(Sections state, Effects effects) {
         this.state = state;
@@ -102,29 +106,28 @@ public final class DividendPayer {
             Dividend first = earlier.dividend();
             boolean same = state.names.instruments().survivor(earlier.instrument()) == id
                     && first.amount() == dividend.amount()
-                    && first.exTimeNs() == dividend.exTimeNs();
+                    && first.exTimeNs() == dividend.exTimeNs() && (first.payTimeNs() == 0 || dividend.payTimeNs() == 0 || Dividends.areOfOneDay(first.payTimeNs(), dividend.payTimeNs()));
             if (!same) {
                 return Verdict.CONFLICT;
             }
-            return dividend.special() && makeSpecial(earlier) ? Verdict.SAVED : Verdict.DUPLICATE;
+            return complete(earlier, dividend) ? Verdict.SAVED : Verdict.DUPLICATE;
         }
-        if (dividend.special() && !state.propagation.isTaking() && hasTwin(dividend, id)) {
-            // It is refused as a copy, but its type is news.
+        if ((dividend.statesType() || dividend.payTimeNs() != 0) && !state.propagation.isTaking() && hasTwin(dividend, id)) {
+// It is refused as a copy, but its type or its pay date may be news.
+
             dividends
                     .near(id, dividend.exTimeNs(), TWINS_APART_NS)
                     .filter(other -> Dividends.areOfOneDay(other.exTimeNs(), dividend.exTimeNs()))
                     .min(Comparator.comparingLong(other -> Math.abs(other.amount() - dividend.amount())))
                     .map(twin -> dividends.find(twin.id()))
                     .ifPresent(twin -> {
-                        if (makeSpecial(twin)) {
-                            madeSpecial.add(twin.dividend().asSpecial());
-                        }
+                        if (complete(twin, dividend)) { completed.add(twin.dividend().completedBy(dividend)); }
                     });
         }
         String tooLate = ofLateness(dividend, id);
         if (tooLate != null) {
             return Verdict.refused(Objects.requireNonNullElse(
-                    ofRepeat(dividend, id), tooLate + ", so book its dividend as cash movements"));
+                    ofRepeat(dividend, id), tooLate + ", so book its dividend as cash movements with the purpose transfer"));
         }
         String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
         if (refusal != null) {
@@ -135,23 +138,16 @@ public final class DividendPayer {
         return Verdict.SAVED;
     }
 
-    /** A row with no type is regular only by default, so `special` outweighs it in either order. Says whether that was news. */
-    private boolean makeSpecial(Entry entry) {
-        Dividend dividend = entry.dividend();
-        if (dividend.special() || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
+    /** Adds the type and the pay time that only a copy states, and says whether either was news. */
+private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry.dividend().completedBy(copy); if (dividend.equals(entry.dividend()) || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
             return false;
         }
-        boolean isPaid = dividends.replace(entry, dividend.asSpecial());
-        if (isPaid) {
-            doubtOptions(entry);
-        }
+        boolean isPaid = dividends.replace(entry, dividend); if (isPaid && dividend.special() && !entry.dividend().special()) { doubtOptions(entry); } else if (isPaid) { endDoubtOfType(entry); }
         return true;
     }
 
-    /** The dividends that the input in hand has made special, though it was refused. */
-    public List<Dividend> takeMadeSpecial() {
-        List<Dividend> taken = List.copyOf(madeSpecial);
-        madeSpecial.clear();
+    /** The dividends that the input in hand has completed, though it was refused. */
+ public List<Dividend> takeCompleted() { List<Dividend> taken = List.copyOf(completed); completed.clear();
         return taken;
     }
 
@@ -307,6 +303,9 @@ public final class DividendPayer {
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             state.statedActions.paid(entry.instrument(), entry.dividend());
             new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
+ state.payments.wentEx(entry.instrument(), entry.dividend().exTimeNs());
+ new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
+ if (entry.dividend().amount() < 0) { endDoubtOfType(entry); }
         }
     }
 
@@ -316,8 +315,10 @@ public final class DividendPayer {
             return;
         }
         int currency = state.instruments.get(entry.instrument()).terms().currency();
-        BookEffect.LackedDividend.Judge judge =
-                state.statedActions.judgeOf(entry.instrument(), dividend.exTimeNs(), currency);
+        boolean hasPayDates = state.versions.has(RuleChange.PAY_DATES);
+        BookEffect.LackedDividend.Judge judge = hasPayDates
+                ? state.statedActions.judgeOf(dividend.exTimeNs(), PayDates.payTimeOf(dividend, dividends.paid(entry.instrument())))
+                : new BreaksAsDividends(state).judgeOf(dividend.exTimeNs(), currency);
         if (judge == null) {
             return;
         }
@@ -329,7 +330,7 @@ public final class DividendPayer {
                 dividends.valued(entry.instrument(), new DividendTotals(List.of(dividend))),
                 currency,
                 judge,
-                state.statedActions.doubt(Reason.Cause.DIVIDEND_TWICE, entry.instrument(), dividend.exTimeNs()),
+                state.statedActions.doubt(hasPayDates ? Reason.Cause.NO_PAY_DATE : Reason.Cause.DIVIDEND_TWICE, entry.instrument(), dividend.exTimeNs()),
                 state.recentFills.since(dividend.exTimeNs(), paying)));
     }
 
@@ -352,6 +353,7 @@ public final class DividendPayer {
             if (isInAnyOrder()) {
                 doubtPriceAndOptions(entry);
                 state.payments.paid(stock, entry.dividend().exTimeNs());
+ state.payments.wentEx(stock, entry.dividend().exTimeNs());
             }
         }
         if (lowersAgain) {
@@ -445,8 +447,21 @@ public final class DividendPayer {
                 : state.adjustments.marketMark(entry.instrument());
         boolean isLarge = Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
-        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
-            doubtOptions(entry);
+        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) { doubtOptions(entry); } else if (lacksType(dividend) && state.versions.has(RuleChange.STATED_DIVIDEND_TYPES)) {
+            state.unadjusted.doubtAllOn(entry.instrument(), dividend.exTimeNs(), OwedTerms.UNTYPED_DIVIDEND);
+        } }
+
+    private static boolean lacksType(Dividend dividend) {
+        return dividend.amount() > 0 && !dividend.statesType();
+    }
+
+    /** The options owe no terms once every dividend of that ex time is known to be regular, or has been taken back. */
+    private void endDoubtOfType(Entry entry) {
+        int stock = entry.instrument();
+        long exTimeNs = entry.dividend().exTimeNs();
+        if (dividends.near(stock, exTimeNs, 0).noneMatch(other -> lacksType(other) && dividends.stands(stock, other))) {
+            state.instruments.optionsOn(state.names.instruments().survivor(stock))
+                    .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
         }
     }
 

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.Accrual;
+import org.shortfall.ledger.actions.PayDates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,7 +42,7 @@ public final class Dividends implements Section {
 
     /** The day on which clocks go forward. */
     static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
-    /** No instrument has more dividends than this between their ex dates and their pay dates. */
+    /** Before version 6, a late trade accrued only so many of its instrument's latest dividends. */
     private static final int MOST_UNPAID = 8;
 
     private final Sections state;
@@ -56,6 +58,14 @@ public final class Dividends implements Section {
 
     /** Worked out when first asked for, and dropped when any instrument pays again. */
     private @Nullable Map<Integer, String> payers;
+
+    /** Copies of {@code paidByInstrument} for other threads. They are made when first asked for, and dropped when they change. */
+    private final Map<Integer, List<Dividend>> frozenByInstrument = new HashMap<>();
+
+    private @Nullable PayDates payDates;
+
+    /** The longest time from an ex time that has passed to its pay time. */
+    private long longestWaitNs;
 
     public Dividends(Sections state) {
         this.state = state;
@@ -124,7 +134,8 @@ public final class Dividends implements Section {
             return null;
         }
         List<Dividend> all = paid(instrument);
-        List<Dividend> owed = all.subList(Math.max(0, all.size() - MOST_UNPAID), all.size()).stream()
+        int first = state.versions.has(RuleChange.PAY_DATES) ? 0 : Math.max(0, all.size() - MOST_UNPAID);
+ List<Dividend> owed = all.subList(first, all.size()).stream()
                 .filter(dividend -> dividend.exTimeNs() > timeNs)
                 .toList();
         return new AccountEffect.Accrued(
@@ -171,10 +182,40 @@ public final class Dividends implements Section {
         all.add(place, entry.dividend);
         totals.remove(entry.instrument);
         payers = null;
+ paidChanged(entry);
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
 
-    /** Only its type may differ. Says whether it has been paid. */
+    private void paidChanged(Entry entry) {
+        frozenByInstrument.remove(entry.instrument);
+        payDates = null;
+        longestWaitNs = Math.max(longestWaitNs, entry.dividend.payTimeNs() - entry.dividend.exTimeNs());
+    }
+
+    /** Any thread may read it. */
+    public PayDates payDates() {
+        if (!state.versions.has(RuleChange.PAY_DATES)) {
+            return PayDates.NOT_KEPT;
+        } else if (payDates == null) {
+            paidByInstrument.forEach((id, all) -> frozenByInstrument.computeIfAbsent(id, _ -> List.copyOf(all)));
+            payDates = new PayDates(Map.copyOf(frozenByInstrument));
+        }
+        return payDates;
+    }
+
+    /** The same for one instrument, which costs less while dividends are being paid. */
+    public PayDates payDatesOf(int instrument) {
+        return state.versions.has(RuleChange.PAY_DATES)
+                ? new PayDates(Map.of(instrument, List.copyOf(paid(instrument))))
+                : PayDates.NOT_KEPT;
+    }
+
+    /** For how long after an ex time any dividend's payment may still come. */
+    public long keptNs() {
+        return Accrual.LONGEST_NS + longestWaitNs;
+    }
+
+    /** Only its type and its pay time may differ. Says whether it has been paid. */
     boolean replace(Entry old, Dividend dividend) {
         Entry entry = new Entry(old.instrument, dividend);
         boolean isPaid = paid.remove(old);
@@ -184,6 +225,7 @@ public final class Dividends implements Section {
         (isPaid ? paid : toCome).add(entry);
         if (isPaid) {
             paid(old.instrument).replaceAll(each -> each.equals(old.dividend) ? dividend : each);
+ paidChanged(entry);
         }
         return isPaid;
     }
@@ -236,8 +278,7 @@ public final class Dividends implements Section {
         return new PaidDividends(
                 amounts,
                 state.instruments.get(instrument).terms().multiplier(),
-                state.adjustments.of(instrument).splits());
-    }
+                state.adjustments.of(instrument).splits(), keptNs()); }
 
     /** The name under which each instrument paid its latest. Any thread may read it. */
     public Map<Integer, String> payers() {

@@ -17,15 +17,18 @@ import org.shortfall.model.RuleChange;
  * could put it right. Only the shard that decides asks, and each method returns null if it has no objection.
  */
 record PayoutCheck(Sections state) {
-    /** The price by which an option is settled may be 2% from its underlying's mark. */
-    private static final int FIXING_ERRORS_IN_MARK = 50;
+    /** The fixing by which an option is settled may be 2% from its underlying's mark. */
+    static final int FIXING_ERRORS_IN_MARK = 50;
 
     private static final String IF_RIGHT = ". If it is right, override that mark first";
 
     /** Why the settlement price looks like a misprint, or null. */
     @Nullable
-    String ofSettlement(int id, long price) {
-        Terms terms = state.instruments.get(id).terms();
+    String ofSettlement(int id, long price, @Nullable Long fixing) { Terms terms = state.instruments.get(id).terms();
+        String inexact = terms.kind().isOption() && state.versions.has(RuleChange.SETTLED_AT_THE_FIXING) ? new Fixings(state, id).objection(price, fixing) : null;
+        if (inexact != null) {
+            return inexact;
+        }
         if (terms.kind().isOption() && state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE)) {
             return ofOption(id, terms, price);
         }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -31,6 +32,8 @@ public final class OwedTerms implements Section {
 
     /** The same for a doubt that no action is behind, such as one of a symbol. Any adjustment answers it. */
     static final long NO_ACTION = -1;
+
+    public static final Phrase UNTYPED_DIVIDEND = Phrase.of(Wording.AFTER_UNTYPED_DIVIDEND);
 
     private static final Reason.Cause CAUSE = Reason.Cause.UNADJUSTED_OPTION;
 
@@ -71,7 +74,8 @@ public final class OwedTerms implements Section {
 
     void add(BitSet options, long actionNs, Phrase action) {
         options.stream().forEach(option -> {
-            open(option).byActionNs.put(actionNs, reason(option, action));
+            // A dividend that may yet prove regular must not replace another action of the same time.
+ open(option).byActionNs.merge(actionNs, reason(option, action), (old, added) -> action.equals(UNTYPED_DIVIDEND) ? old : added);
             if (!state.adjustments.isSettled(option)) {
                 state.doubts.raiseOnInstrument(option, CAUSE, action);
             }
@@ -123,8 +127,21 @@ public final class OwedTerms implements Section {
                 state.gapsInTerms.add(option, actionsNs(option).first(), effectiveNs);
             }
             owed.byActionNs.remove(actionNs == null ? UNDATED : actionNs);
-            owed.byActionNs.remove(NO_ACTION);
+            owed.byActionNs.remove(NO_ACTION); }
+        flagWhatIsLeft(option, owed);
+    }
+
+    /** The dividend of this time, which stated no type, calls for no new terms after all. */
+    public void withdrawUntyped(int option, long actionNs) {
+        Owed owed = byOption.get(option);
+        StoredReason reason = owed == null ? null : owed.byActionNs.get(actionNs);
+        if (owed != null && reason != null && reason.detail().equals(UNTYPED_DIVIDEND)) {
+            owed.byActionNs.remove(actionNs);
+            flagWhatIsLeft(option, owed);
         }
+    }
+
+    private void flagWhatIsLeft(int option, @Nullable Owed owed) {
         if (owed == null || owed.byActionNs.isEmpty()) {
             end(option);
         } else {

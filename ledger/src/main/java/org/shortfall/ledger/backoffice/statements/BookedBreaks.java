@@ -109,7 +109,7 @@ public final class BookedBreaks {
     }
 
     /** The same, by any amount and either way. */
-    boolean moved(int account, int instrument, long tradeNs) {
+    public boolean moved(int account, int instrument, long tradeNs) {
         int survivor = state.names.instruments().survivor(instrument);
         return include(account, survivor, 1, tradeNs) || include(account, survivor, -1, tradeNs);
     }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.legacy.OldPayments;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -201,14 +202,13 @@ public final class DatedPostings implements Section {
         return newestFirst(paymentsByAccount.get(posting.account())).anyMatch(each -> each == posting);
     }
 
-    private void summarize(Posting posting) {
-        if (state.history.isKept()) {
+    private void summarize(Posting posting) { if (state.history.isKept() && !state.versions.has(RuleChange.CASH_KNOWN_BY_PURPOSE)) {
             paymentOf(posting).ifPresent(cash -> oldPayments.add(cash, presentNs()));
         }
     }
 
     /** Empty unless it is cash that may pay a dividend. */
-    static Optional<Payment> paymentOf(Posting posting) {
+    public static Optional<Payment> paymentOf(Posting posting) {
         return (posting instanceof PaidLate late ? late.paid : posting) instanceof Paid cash
                         && cash.amount.signum() != 0
                         && (cash.purpose == null || cash.purpose == Purpose.DIVIDEND)
@@ -217,18 +217,18 @@ public final class DatedPostings implements Section {
     }
 
     /** The account's postings that are kept, newest first. */
-    Stream<Posting> of(int account) {
+    public Stream<Posting> of(int account) {
         return newestFirst(byAccount.get(account));
     }
 
     /** They stand for all the account's cash that may pay a dividend, however old. */
-    List<Payment> paymentsOf(int account) {
+    public List<Payment> paymentsOf(int account) {
         return Stream.concat(payments(newestFirst(paymentsByAccount.get(account))), oldPayments.of(account).stream())
                 .toList();
     }
 
     /** The same for every account, from this time on. */
-    Stream<Payment> paymentsSince(long timeNs) {
+    public Stream<Payment> paymentsSince(long timeNs) {
         Stream<Payment> forgotten = hasAllAfter(timeNs - 1) ? Stream.empty() : oldPayments.since(timeNs);
         return Stream.concat(payments(since(timeNs)), forgotten);
     }
@@ -281,7 +281,7 @@ public final class DatedPostings implements Section {
     }
 
     /** Those that are kept, and are dated at this time or later. */
-    Stream<Posting> since(long timeNs) {
+    public Stream<Posting> since(long timeNs) {
         return latest.stream().filter(posting -> posting.timeNs() >= timeNs);
     }
 

@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.legacy.BreaksAsDividends;
+import org.shortfall.ledger.actions.PayDates;
+import org.shortfall.model.RuleChange;
+import org.shortfall.ledger.effects.ClosedPasts;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.BitSet;
@@ -68,10 +72,12 @@ public record StatedActions(Sections state, Effects effects) {
                 exTimeNs,
                 account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
         state.payments.paid(instrument, exTimeNs);
-        // A statement books shares at no price, and dates them at its cut-off.
-        (state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
-                .stream()
-                        .filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
+        long payNs = PayDates.payTimeOf(dividend, state.dividends.paid(instrument));
+// A statement books shares at no price, and dates them at its cut-off.
+(state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
+.stream()
+.filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
+.filter(fill -> payNs == 0 || !state.cutOffs.coversCash(fill.account(), payNs))
                         .filter(fill -> state.history.of(fill.account()).openedNs() < exTimeNs)
                         .forEach(fill -> note(
                                 fill.account(),
@@ -79,46 +85,45 @@ public record StatedActions(Sections state, Effects effects) {
                                 new Accrual(exTimeNs, instrument)));
     }
 
-    /** For a dividend that comes after some statements that cover it, or null if no account has had one. */
-    public LackedDividend.@Nullable Judge judgeOf(int instrument, long exTimeNs, int currency) {
-        if (!state.history.isKept()) {
-            Map<Integer, BigDecimal> sizes = state.bookedBreaks.ofCashSince(exTimeNs, currency);
-            voidComparisons(sizes.keySet().stream().mapToInt(Integer::intValue));
-            return sizes.isEmpty()
-                    ? null
-                    : (account, amount, _) -> sizes.containsKey(account)
-                                    && sizes.get(account)
-                                                    .multiply(BigDecimal.TWO)
-                                                    .compareTo(amount.abs())
-                                            < 0
-                            ? Lack.LACKED
-                            : Lack.HAS_IT;
-        }
+
+
+    /**
+     * For a dividend that comes after some statements that cover its ex time, or null if no account has had one. An account has
+     * the cash already exactly if its latest statement is past the pay time.
+     */
+    public LackedDividend.@Nullable Judge judgeOf(long exTimeNs, long payTimeNs) {
         BitSet stated = accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
                 && state.history.of(account).openedNs() < exTimeNs);
         voidComparisons(stated.stream());
-        ByAccount<Shown> history = state.history.accounts.copy();
-        return stated.isEmpty()
-                ? null
-                : (account, amount, isTaken) -> {
-                    Shown shown = history.get(account);
-                    return stated.get(account) && shown != null
-                            ? find(shown, exTimeNs, currency, amount, isTaken)
-                            : Lack.HAS_IT;
-                };
+        ClosedPasts pasts = state.cutOffs.reaching(exTimeNs);
+        return stated.isEmpty() ? null : (account, _, _) -> {
+            if (!stated.get(account)) {
+                return Lack.HAS_IT;
+            } else if (pasts.of(account).coversCash(payTimeNs == 0 ? exTimeNs + Accrual.LONGEST_NS + 1 : payTimeNs)) {
+                return Lack.STATED;
+            }
+            return payTimeNs == 0 ? Lack.UNKNOWN : Lack.LACKED;
+        };
     }
 
-    private static Finding find(Shown shown, long exTimeNs, int currency, BigDecimal amount, LongPredicate isTaken) {
-        List<CashBreak> since = shown.cashBreaksSince(exTimeNs, currency);
-        return since.stream()
-                .filter(found -> found.isOf(amount) && !isTaken.test(found.position()))
-                .<Finding>map(found -> new LackedDividend.AsBreak(found.position()))
-                .findFirst()
-                .orElse(since.isEmpty() && shown.offsetNs() < exTimeNs ? Lack.LACKED : Lack.UNKNOWN);
+    /** Follows a statement. Only a program with the client of version 5 names dividends in it, which it has matched by their amounts. */
+    void booked(int account, StatementAdjustment adjustment) {
+        if (!state.versions.has(RuleChange.PAY_DATES)) {
+            new BreaksAsDividends(state).cashBroke(account, adjustment);
+        } else if (adjustment.paidDividends() != null) {
+            adjustment.paidDividends().stream()
+                    .filter(accrual -> state.instruments.isListed(accrual.instrument()))
+                    .forEach(accrual -> note(account, Reason.Cause.DIVIDEND_IN_BREAK, accrual));
+        }
+    }
+
+    /** Follows the dropping of an opening position that a statement has. */
+    public void dismissed(int account, int instrument, long timeNs) {
+        new StatedShares(state).doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs(), _ -> true);
     }
 
     /** A comparison that has yet to be booked may have found this dividend as a break. */
-    private void voidComparisons(IntStream accounts) {
+    public void voidComparisons(IntStream accounts) {
         accounts.filter(account -> state.cutOffs.of(account).parts() == 0)
                 .forEach(account -> state.cutOffs.pastChanged(account, state.progress.position()));
     }
@@ -136,9 +141,9 @@ public record StatedActions(Sections state, Effects effects) {
             long exTimeNs = later.exTimeNs();
 
             if (exTimeNs >= effectiveNs && state.cutOffs.coversAny(exTimeNs)) {
-                effects.toHolders(new BookEffect.DoubtedAccruals(
-                        accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
-                                && state.history.of(account).openedNs() < effectiveNs),
+                long paidNs = state.versions.has(RuleChange.PAY_DATES) ? state.dividends.payDatesOf(stock).paidNs(new Accrual(exTimeNs, stock)) : Long.MAX_VALUE;
+ effects.toHolders(new BookEffect.DoubtedAccruals(
+                        accounts(account -> state.cutOffs.coversCash(account, exTimeNs) && !state.cutOffs.coversCash(account, paidNs) && state.history.of(account).openedNs() < effectiveNs),
                         doubt(Reason.Cause.DIVIDEND_ON_OLD_SHARES, stock, exTimeNs)));
             }
         }
@@ -176,81 +181,11 @@ public record StatedActions(Sections state, Effects effects) {
         }
     }
 
-    /** Follows the dismissal of a trade or an opening position that a statement has. */
-    public void dismissed(int account, int instrument, long timeNs) {
-        doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs());
-    }
 
-    /** Follows a statement's change to a holding, which may be from any time since the account was last checked. */
-    void changed(int account, int instrument, long cutOffNs) {
-        Shown shown = state.history.of(account);
-        long knownNs = shown.checkedNs();
-        // A bust or correction that has come since may have changed the holding a second time, from its trade's time
-        // on.
-        if (shown.amendedNs() != 0 && state.dividends.anyPaidAfter(shown.openedNs())) {
-            InstrumentNames names = state.names.instruments();
-            knownNs = state.postings
-                    .of(account)
-                    .filter(each -> each instanceof Amended && each.isAfter(shown.checkedNs()))
-                    .map(each -> ((Amended) each).trade())
-                    .filter(trade ->
-                            trade.millionths() != 0 && names.survivor(trade.instrument()) == names.survivor(instrument))
-                    .mapToLong(Traded::timeNs)
-                    .reduce(knownNs, Math::min);
-        }
-        doubtDividends(account, instrument, knownNs, cutOffNs);
-    }
 
-    /** Nobody is paid for shares that come as a break, and the statement's cash may lack their dividends until the pay date. */
-    private void doubtDividends(int account, int instrument, long afterNs, long cutOffNs) {
-        if (!state.history.isKept() || !state.dividends.anyPaidAfter(afterNs)) {
-            return;
-        }
-        InstrumentNames names = state.names.instruments();
-        int survivor = names.survivor(instrument);
-        long fromNs = Math.max(afterNs, state.history.of(account).openedNs());
-        Stream<Integer> payers = names.formerOwners.hasBoughtSince(survivor, fromNs)
-                ? state.dividends.payers().keySet().stream()
-                        .filter(id -> names.survivor(id) == survivor)
-                        .sorted()
-                : Stream.of(instrument);
-        payers.forEach(payer -> state.dividends.paid(payer).stream()
-                .filter(dividend -> state.dividends.stands(payer, dividend))
-                .map(dividend -> new Accrual(dividend.exTimeNs(), payer))
-                .filter(accrual -> accrual.exTimeNs() > fromNs && accrual.mayBeUnpaidAt(cutOffNs))
-                .forEach(accrual -> note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, accrual)));
-    }
 
-    /**
-     * Goes before a statement's cash breaks are recorded. Dividends that it is taken to include may be unpaid, and hidden by other
-     * money of nearly their size. A break like that of the statement before or after is the account's running interest or fee.
-     */
-    void cashBroke(int account, StatementAdjustment adjustment) {
-        List<Accrual> paid = Objects.requireNonNullElse(adjustment.paidDividends(), List.of());
-        Shown shown = state.history.of(account);
-        for (OfCash line : state.history.isKept() ? adjustment.cash() : List.<OfCash>of()) {
-            int currency = state.instruments.currencyId(line.currency());
-            List<CashBreak> alike = shown.cashBreaks().stream()
-                    .filter(earlier ->
-                            earlier.cutOffNs() == shown.checkedNs() && earlier.isLike(currency, line.change()))
-                    .toList();
-            alike.forEach(earlier -> effects.toAccount(account, new AccountEffect.BreakExplained(earlier.position())));
-            List<Accrual> included = paid.stream()
-                    .filter(accrual -> state.instruments.isListed(accrual.instrument())
-                            && state.instruments
-                                            .get(accrual.instrument())
-                                            .terms()
-                                            .currency()
-                                    == currency)
-                    .toList();
-            // A custodian rounds each dividend to the cent.
-            if (alike.isEmpty() && line.change().abs().compareTo(BigDecimal.valueOf(included.size() + 1, 2)) > 0) {
-                included.forEach(accrual -> note(account, Reason.Cause.DIVIDEND_IN_BREAK, accrual));
-            }
-        }
-    }
 
-    void note(int account, Reason.Cause cause, Accrual accrual) {
+    public void note(int account, Reason.Cause cause, Accrual accrual) {
         effects.toAccount(account, new AccountEffect.Noted(doubt(cause, accrual.instrument(), accrual.exTimeNs())));
     }
 
@@ -290,7 +225,7 @@ public record StatedActions(Sections state, Effects effects) {
             effects.toAccount(
                     account,
                     new AccountEffect.Reconciled(
-                            cutOffNs, timeNs -> timeNs <= cutOffNs && !isInTheEvening(timeNs, cutOffNs)));
+                            cutOffNs, timeNs -> timeNs <= cutOffNs && !isInTheEvening(timeNs, cutOffNs), state.dividends.payDates()));
         }
     }
 
@@ -299,7 +234,7 @@ public record StatedActions(Sections state, Effects effects) {
                 cause, instrument, state.names.instruments().name(instrument), timeNs, state.progress.position());
     }
 
-    private BitSet accounts(IntPredicate chosen) {
+    public BitSet accounts(IntPredicate chosen) {
         return IntStream.range(0, state.names.accounts().size())
                 .filter(chosen)
                 .collect(BitSet::new, BitSet::set, BitSet::or);

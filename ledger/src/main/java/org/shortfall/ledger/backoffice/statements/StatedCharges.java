@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.legacy.StatedMoney;
+import org.shortfall.model.RuleChange;
 import java.math.BigDecimal;
 import java.util.List;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
@@ -25,7 +27,7 @@ public record StatedCharges(Sections state) {
         CashBreak first = since.getFirst();
         if (since.size() == 1 && first.isOf(cash)) {
             // Another trade's charges may be just as large, and the break can't stand for both.
-            new StatedMoney(state).explain(account, first, currencyId);
+            if (state.versions.has(RuleChange.PAY_DATES)) { state.history.forgetAmount(account, first); } else { new StatedMoney(state).explain(account, first, currencyId); }
         } else {
             state.history.setAmended(account, state.postings.presentNs());
             state.doubts.raise(

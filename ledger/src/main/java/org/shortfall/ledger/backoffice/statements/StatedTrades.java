@@ -86,8 +86,7 @@ public record StatedTrades(Sections state) {
     /** The same for any change to this holding. The comparison may have taken it for the trade of a bust that came since the cut-off. */
     void dismissing(int account, int instrument, int sign, long timeNs) {
         state.history.hadUnbookedTrade(account);
-        state.statedActions.dismissed(account, instrument, timeNs);
-        new StatedMoney(state).dismissed(account, instrument, sign, timeNs);
+        new StatedShares(state).dismissed(account, instrument, sign, timeNs);
         if (state.history.of(account).amendedNs() != 0) {
             state.doubts.raise(
                     account,

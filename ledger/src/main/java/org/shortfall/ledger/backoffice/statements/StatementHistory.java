@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import java.util.Comparator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -38,11 +39,11 @@ public final class StatementHistory {
             return new CashBreak(cutOffNs, Terms.USD, BigDecimal.ZERO, 0);
         }
 
-        boolean isOf(BigDecimal money) {
+        public boolean isOf(BigDecimal money) {
             return amount.signum() != 0 && LotHistory.isToTheCent(amount, money);
         }
 
-        boolean isLike(int otherCurrency, BigDecimal other) {
+        public boolean isLike(int otherCurrency, BigDecimal other) {
             return currency == otherCurrency
                     && amount.signum() == other.signum()
                     && amount.abs()
@@ -87,7 +88,7 @@ public final class StatementHistory {
         public static final Shown NOTHING = new Shown(0, false, 0, List.of(), 0, 0, 0, null, 0, List.of());
 
         /** Those that may include cash of this time and currency. */
-        List<CashBreak> cashBreaksSince(long timeNs, int currency) {
+        public List<CashBreak> cashBreaksSince(long timeNs, int currency) {
             return cashBreaks.stream()
                     .filter(found -> found.cutOffNs >= timeNs && (found.currency == currency || found.position == 0))
                     .toList();
@@ -286,7 +287,7 @@ public final class StatementHistory {
                         old.dismissed));
     }
 
-    void hadOffsetMoney(int account) {
+    public void hadOffsetMoney(int account) {
         Shown old = of(account);
         put(
                 account,
@@ -303,8 +304,8 @@ public final class StatementHistory {
                         old.dismissed));
     }
 
-    /** Keeps the latest of each instrument and sign, for as long as a dividend of that time can be unpaid. */
-    void hadDismissed(int account, Dismissed change) {
+    /** Up to version 5: keeps the latest of each instrument and sign, for as long as a dividend of that time can be unpaid. */
+ public void hadDismissed(int account, Dismissed change) {
         Shown old = of(account);
         long cutOffNs = state.cutOffs.of(account).cashNs();
         Predicate<Dismissed> isAlike = each -> each.instrument == change.instrument && each.sign == change.sign;
@@ -313,8 +314,28 @@ public final class StatementHistory {
                 .findFirst()
                 .orElse(change);
         List<Dismissed> dismissed = Stream.concat(old.dismissed.stream().filter(isAlike.negate()), Stream.of(latest))
-                .filter(each -> new Accrual(each.timeNs, each.instrument).mayBeUnpaidAt(cutOffNs))
-                .toList();
+                .filter(each -> new Accrual(each.timeNs, each.instrument).mayBeUnpaidAt(cutOffNs)) .toList();
+        setDismissed(account, dismissed);
+    }
+
+    /** Keeps the earliest and the latest of each instrument and sign, which span every ex time that the others do. */
+    void keepDismissed(int account, Dismissed trade) {
+        long oldestNs = state.cutOffs.of(account).cashNs() - state.dividends.keptNs();
+        List<Dismissed> kept = new ArrayList<>();
+        List<Dismissed> alike = new ArrayList<>(List.of(trade));
+        of(account).dismissed.stream()
+                .filter(old -> old.timeNs >= oldestNs)
+                .forEach(old -> (old.instrument == trade.instrument && old.sign == trade.sign ? alike : kept).add(old));
+        alike.sort(Comparator.comparingLong(Dismissed::timeNs));
+        // The two intervals between statements that are known apart each keep their own.
+        long checkedNs = of(account).checkedNs;
+        alike.stream().filter(each -> each.timeNs > checkedNs).findFirst().ifPresent(kept::add);
+        kept.addAll(List.of(alike.getFirst(), alike.getLast()));
+        setDismissed(account, kept.stream().distinct().toList());
+    }
+
+    private void setDismissed(int account, List<Dismissed> dismissed) {
+        Shown old = of(account);
         put(
                 account,
                 new Shown(
@@ -330,7 +351,7 @@ public final class StatementHistory {
                         dismissed));
     }
 
-    void forgetAmount(int account, CashBreak found) {
+    public void forgetAmount(int account, CashBreak found) {
         Shown old = of(account);
         List<CashBreak> cash = old.cashBreaks.stream()
                 .map(each -> each.equals(found)

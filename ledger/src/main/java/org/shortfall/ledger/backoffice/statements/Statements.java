@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.legacy.StatedMoney;
 import java.util.List;
 import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -116,8 +117,7 @@ public final class Statements {
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
         } else if (waiting != null
-                && waiting.input() instanceof CashMovement cash
-                && state.suspense.isHeldByCutOff(waiting)) {
+                && waiting.input() instanceof CashMovement cash && !state.versions.has(RuleChange.PAY_DATES) && state.suspense.isHeldByCutOff(waiting)) {
             new StatedMoney(state).dismissed(account, cash);
         } else if (waiting != null
                 && waiting.input() instanceof Delivery delivery
@@ -130,6 +130,7 @@ public final class Statements {
             }
         }
         Verdict verdict = others.apply(dismissal);
+ if (verdict.holds()) { state.payments.unlabelled.dismissed(account, dismissal.position()); }
         if (!verdict.holds() || !state.history.isKept() || !state.accounts.isDefined(account)) {
             return verdict;
         }
@@ -172,7 +173,7 @@ public final class Statements {
         }
         adjustment.positions().forEach(line -> book(account, line, adjustment.cutOffNs()));
         state.bookedBreaks.booked(account, adjustment);
-        state.statedActions.cashBroke(account, adjustment);
+        state.statedActions.booked(account, adjustment);
         state.history.booked(account, adjustment);
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
         List<Accrual> paid = adjustment.paidDividends();
@@ -209,7 +210,7 @@ public final class Statements {
         if (line.change().signum() != 0) {
             trades.trade(account, book, instrument, line.change().millionths(), isFuture ? line.price() : 0, cutOffNs);
             state.statedActions.stated(account, instrument, cutOffNs, false);
-            state.statedActions.changed(account, instrument, cutOffNs);
+            new StatedShares(state).changed(account, instrument, cutOffNs);
         }
         if (isFuture) {
             new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);

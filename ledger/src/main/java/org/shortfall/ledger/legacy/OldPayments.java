@@ -1,4 +1,4 @@
-package org.shortfall.ledger.backoffice.statements;
+package org.shortfall.ledger.legacy;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,7 +16,7 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * A summary of the cash that may pay a dividend, and is no longer compared one by one. Of an account's amounts between two powers
+ * In version 5: a summary of the cash that may pay a dividend, and is no longer compared one by one. Of an account's amounts between two powers
  * of two it keeps the least and the greatest, both with the latest time. Cash passes for a dividend over a wider range than
  * that, so whatever one of the amounts might pay, one of those two might.
  */
@@ -26,7 +26,7 @@ public final class OldPayments implements Section {
     private final ByAccount<List<Payment>> accounts = new ByAccount<>(OldPayments::write, OldPayments::read);
 
     /** Cash that is dated ahead counts as of now, or its date would hide the others'. */
-    void add(Payment cash, long nowNs) {
+    public void add(Payment cash, long nowNs) {
         List<Payment> kept = new ArrayList<>();
         List<Payment> alike = new ArrayList<>(List.of(at(Math.min(cash.timeNs(), nowNs), cash)));
         of(cash.account()).forEach(old -> (areAlike(old, cash) ? alike : kept).add(old));
@@ -39,11 +39,11 @@ public final class OldPayments implements Section {
         accounts.put(cash.account(), List.copyOf(kept));
     }
 
-    List<Payment> of(int account) {
+    public List<Payment> of(int account) {
         return Objects.requireNonNullElse(accounts.get(account), List.of());
     }
 
-    Stream<Payment> since(long timeNs) {
+    public Stream<Payment> since(long timeNs) {
         return accounts.toList().stream()
                 .flatMap(all -> all == null ? Stream.empty() : all.stream())
                 .filter(cash -> cash.timeNs() >= timeNs);

@@ -1,4 +1,4 @@
-package org.shortfall.ledger.backoffice.statements;
+package org.shortfall.ledger.legacy;
 
 import java.math.BigDecimal;
 import java.util.List;
@@ -16,11 +16,11 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
 
 /**
- * Money that a statement proves to have had, though the shard lacked it then. If it was in a break, that break is no late dividend.
+ * Up to version 5: money that a statement proves to have had, though the shard lacked it then. If it was in a break, that break is no late dividend.
  * If there was none, it may have passed for a dividend's payment, or for its lack.
  */
-record StatedMoney(Sections state) {
-    void dismissed(int account, CashMovement cash) {
+public record StatedMoney(Sections state) {
+    public void dismissed(int account, CashMovement cash) {
         int currency = state.instruments.currencyId(cash.currency());
         if (dismissedWithNoBreak(account, currency, cash.amount(), cash.timeNs())) {
             // It may be a part of a sweep, or be netted with other cash, so only the amount of one that is alone tells.
@@ -35,7 +35,7 @@ record StatedMoney(Sections state) {
      *
      * @param sign that of its change to the holding, or zero if that is not known
      */
-    void dismissed(int account, int instrument, int sign, long timeNs) {
+    public void dismissed(int account, int instrument, int sign, long timeNs) {
         if (!state.instruments.isListed(instrument) || !state.cutOffs.coversCash(account, timeNs)) {
             return;
         }
@@ -71,7 +71,7 @@ record StatedMoney(Sections state) {
     }
 
     /** The break can't stand for a late dividend too, whether that has come already or is still to come. */
-    void explain(int account, CashBreak found, int currency) {
+    public void explain(int account, CashBreak found, int currency) {
         state.history.forgetAmount(account, found);
         state.statedActions
                 .effects()

@@ -1,5 +1,7 @@
-package org.shortfall.ledger.backoffice.statements;
+package org.shortfall.ledger.legacy;
 
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,7 +19,7 @@ import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Reason;
 
 /**
- * Cash movements that may be the payment of a dividend, which its account has had since the ex time. The cash, the dividend, the
+ * Up to version 5: cash movements that may be the payment of a dividend, which its account has had since the ex time. The cash, the dividend, the
  * holding and its amendments may come in any order, so each looks for the others. Cash of another stated purpose is never one.
  */
 public record PossiblePayments(Sections state, Effects effects) {
@@ -27,10 +29,6 @@ public record PossiblePayments(Sections state, Effects effects) {
     /** Those are sought among so many postings, as most of a busy account's are fees. */
     private static final int MOST_SEARCHED = 1024;
 
-    /** Earlier versions store none. */
-    public @Nullable Purpose kept(@Nullable Purpose purpose) {
-        return state.history.isKept() ? purpose : null;
-    }
 
     /** Follows each cash movement. */
     public void moved(Paid cash) {
