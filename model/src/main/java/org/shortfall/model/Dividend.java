@@ -21,8 +21,7 @@ public record Dividend(
         long amount,
         long exTimeNs,
         @Added boolean special,
-        @Added boolean regular,
-        @Added long payTimeNs)
+        @Added(since = Version.V6, dispensable = true) boolean regular, @Added(since = Version.V6) long payTimeNs)
         implements Input.ForEveryShard {
     private static final long LONGEST_WAIT_NS = Duration.ofDays(366).toNanos();
 

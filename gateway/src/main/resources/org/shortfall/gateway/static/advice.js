@@ -15,7 +15,7 @@ const ENDINGS = {
   conflict: "Ask its source which copy is right. If it is the second, correct the first.",
   half_loaded: "It ends when the account's load or statement has been finished.",
   undated_opening: "Reconcile the account with a statement (shortfall reconcile).",
-  unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry date.",
+  unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry or expires_at.",
   awaited_delivery:
     "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
   lagging_option: "It ends with the option's next price, or by: shortfall confirm INSTRUMENT --reason TEXT",

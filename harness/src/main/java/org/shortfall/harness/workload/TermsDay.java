@@ -1,5 +1,6 @@
 package org.shortfall.harness.workload;
 
+import java.util.Objects;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class TermsDay {
 
     private final Set<String> mayBeInTheMoney = new HashSet<>();
     private final long[] settlementsCents;
+ private final Map<Integer, Long> fixingsCents = new HashMap<>();
 
     /** A day on which nothing changes. */
     TermsDay(Workload workload) {
@@ -86,8 +88,8 @@ public final class TermsDay {
         Map<Integer, LongSummaryStatistics> ranges = new HashMap<>();
         expiring.stream().forEach(option -> {
             Instrument terms = instruments.definition(option);
-            long aboveStrike =
-                    prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
+            fixingsCents.put(option, prices.cents(instruments.underlying(option), eventNs));
+ long aboveStrike = prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
             settlementsCents[option] = Math.max(0, terms.kind() == Kind.CALL ? aboveStrike : -aboveStrike);
             LongSummaryStatistics range =
                     ranges.computeIfAbsent(instruments.underlying(option), stock -> rangeOf(prices, stock, endNs));
@@ -156,7 +158,7 @@ public final class TermsDay {
                 .mapToObj(stock -> new SymbolChange(instruments.name(stock), instruments.name(stock) + ".NEW"));
         Stream<Input> expiries = expiring.stream()
                 .mapToObj(option ->
-                        new Expiry(instruments.name(option), settlementCents(option) * WorkloadInstruments.CENT));
+                        new Expiry(instruments.name(option), settlementCents(option) * WorkloadInstruments.CENT).fixedAt(Objects.requireNonNull(fixingsCents.get(option)) * WorkloadInstruments.CENT));
         return Stream.of(rates, multipliers, symbols, expiries)
                 .flatMap(inputs -> inputs)
                 .toList();

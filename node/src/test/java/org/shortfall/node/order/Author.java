@@ -132,7 +132,7 @@ final class Author {
         deal.quantity = number(trade.quantity());
         deal.price = moved(Firm.fairPrice(traded), trade.offMark());
         happen(then -> then.trade(trade.account(), trade.book(), trade.instrument(), deal.quantity, deal.price));
-        if (trade.route() == Route.STATEMENT && !traded.isOption() && leaveToStatement(trade.account())) {
+        if (trade.route() == Route.STATEMENT && !traded.isOption() && leaveToStatement(trade.account(), true)) {
             return;
         }
         Row row = trade.route() == Route.EXECUTION
@@ -187,7 +187,7 @@ final class Author {
         String account = cash.account();
         if (exists(account)) {
             happen(then -> then.account(account).credit(cash.currency(), number(cash.amount())));
-            if (cash.route() != Route.STATEMENT || !leaveToStatement(account)) {
+            if (cash.route() != Route.STATEMENT || !leaveToStatement(account, false)) {
                 Row row = numbered("cash", "bank").with("account", account, "amount", cash.amount());
                 report(
                         "cash",
@@ -205,10 +205,10 @@ final class Author {
     }
 
     /**
-     * A report may be lost if a statement follows. The manual holds back or doubts a break that a dividend or an amendment could
-     * explain, so none is lost where that would rightly raise a flag.
+     * A report may be lost if a statement follows. The manual doubts a break that an amendment could explain, and shares that may be
+     * owed a dividend, so none is lost where that would rightly raise a flag.
      */
-    private boolean leaveToStatement(String account) {
+    private boolean leaveToStatement(String account, boolean isTrade) {
         int next = all(Event.Statement.class)
                 .filter(statement -> statement.account().equals(account) && statement.time() > now)
                 .mapToInt(Event::time)
@@ -216,7 +216,7 @@ final class Author {
                 .orElse(0);
         boolean isLeft = next > 0
                 && opened.contains(account)
-                && all(Event.Dividend.class).noneMatch(dividend -> dividend.time() < next)
+                && all(Event.Dividend.class).noneMatch(dividend -> isTrade && dividend.time() < next)
                 && all(Event.Amendment.class)
                         .filter(amendment -> amendment.time() > next)
                         .noneMatch(amendment -> all(Event.Trade.class)
@@ -323,9 +323,10 @@ final class Author {
             return;
         }
         others.add(amount);
-        happen(then -> then.dividend(stock.id, amount, dividend.time() + dividend.paidAfterDays() * When.DAY));
+        int paidAt = dividend.time() + dividend.paidAfterDays() * When.DAY;
+ happen(then -> then.dividend(stock.id, amount, paidAt));
         Row row = numbered("dividends", "actions").with("instrument", stock.name, "amount", amount, "ex_time", time());
-        announce("dividend", row.with("type", dividend.isSpecial() ? "special" : null));
+        announce("dividend", row.with("type", dividend.isSpecial() ? "special" : "regular", "pay_date", When.instant(paidAt)));
         boolean adjusts = dividend.isSpecial() || dividend.thousandthsOfMark() > 50;
         for (Instrument option : adjusts ? model.optionsOn(stock.id) : List.<Instrument>of()) {
             BigDecimal cut = amount.multiply(option.deliverable).divide(option.multiplier, 2, HALF_UP);
@@ -350,7 +351,7 @@ final class Author {
         Instrument stock = model.instrument(event.stock());
         BigDecimal amount = cents(Model.share("0.03", stock.mark));
         if (!stock.gone && paid.values().stream().noneMatch(others -> hasNear(others, amount))) {
-            Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time());
+            Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time()).with("type", "regular", "pay_date", When.instant(now + When.DAY));
             send("false-dividend", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount));
             send("reversal", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount.negate()));
         }
@@ -379,16 +380,6 @@ final class Author {
         send(part, Way.LOAD, null, row.with("effective", week.has(Week.Trait.DATED_SYMBOL_CHANGES) ? time() : null));
     }
 
-    /** If such cash is lost, a statement has it in place of the dividend, and gives no sign. That is a known issue. */
-    boolean isJustADividend(Call call) {
-        String amount = call.rows().getFirst().cells().get("amount");
-        List<BigDecimal> sums = new ArrayList<>(List.of(ZERO));
-        model.account(call.account())
-                .dividends
-                .forEach(dividend -> List.copyOf(sums).forEach(sum -> sums.add(sum.add(dividend.amount()))));
-        return amount != null
-                && sums.stream().anyMatch(sum -> cents(sum).abs().compareTo(new BigDecimal(amount).abs()) == 0);
-    }
 
     /** So it is with a trade that has the figures of another which is amended. */
     boolean isJustAnAmendedTrade(Call call) {
@@ -483,7 +474,7 @@ final class Author {
                 "expiry of " + instrument.id,
                 Way.LOAD,
                 null,
-                Row.of("expiries", "instrument", instrument.name, "price", price));
+                Row.of("expiries", "instrument", instrument.name, "price", price).with("underlying_price", instrument.isOption() ? instrument.underlying.mark : null));
     }
 
     private void happen(Consumer<Model> step) {

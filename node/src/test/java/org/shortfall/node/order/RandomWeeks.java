@@ -170,7 +170,7 @@ final class RandomWeeks {
                     && call.isTradeOrCash()
                     && isStatedAfter(call)
                     && chance(0.05)
-                    && !author.isJustADividend(call)
+                    
                     && !author.isJustAnAmendedTrade(call)) {
                 arrivals.put(call.key(), List.of());
                 continue;

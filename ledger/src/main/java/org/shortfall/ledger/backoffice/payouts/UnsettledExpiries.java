@@ -1,5 +1,14 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import org.shortfall.margin.rules.Terms;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.shortfall.model.RuleChange;
+import java.util.List;
+import java.util.NavigableSet;
+import org.shortfall.model.Times;
 import java.time.LocalDate;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -10,42 +19,130 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 
 /**
- * Doubts each option or future whose expiry date has passed, by the journal's time, until it is settled.
- * An option ends with its underlying, as in a cash merger.
+ * Doubts each option or future that has expired, by the journal's time, until it is settled. It expires at the time that it
+ * states, or else as its expiry date ends. An option also ends with its underlying, as in a cash merger.
  */
-public record UnsettledExpiries(Sections state) {
+public final class UnsettledExpiries {
+    /** The first market of a date opens this long before midnight in UTC. A contract outside USD may expire from then on. */
+    private static final long FIRST_OPENING_NS = Duration.ofHours(4).toNanos();
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private record Due(long timeNs, int instrument) {}
+
+    private static final Comparator<Due> ORDER = Comparator.comparingLong(Due::timeNs).thenComparingInt(Due::instrument);
+
+    private final Sections state;
+
+    /** The contracts that are doubted before their dates end. It follows from their terms, so it is not stored, and is null until it is needed. */
+    private @Nullable NavigableSet<Due> early;
+
+    public UnsettledExpiries(Sections state) {
+        this.state = state;
+        state.versions.onActivation(RuleChange.TIMES_OF_EXPIRY, () -> state.instruments.forEachListed(id -> {
+            if (earlyNs(id) != NEVER) {
+                review(id);
+            }
+        }));
+    }
 
     /** The journal's time has moved on from {@code beforeNs}, or back if a wrong clock was corrected. */
     public void timeMovedFrom(long beforeNs) {
+        long nowNs = state.calendar.nowNs();
         if (JournalDays.dayAt(beforeNs) != today()) {
+            // Entries of terms that have changed since would otherwise stay for ever.
+            early = null;
             state.instruments.forEachListed(this::review);
+        } else if (nextEarlyNs(Math.min(beforeNs, nowNs)) <= Math.max(beforeNs, nowNs)) {
+            List.copyOf(early().subSet(after(Math.min(beforeNs, nowNs)), after(Math.max(beforeNs, nowNs)))).stream()
+                    .filter(due -> state.instruments.isListed(due.instrument) && earlyNs(due.instrument) == due.timeNs)
+                    .forEach(due -> review(due.instrument));
         }
     }
 
-    public long tomorrowNs() {
-        return JournalDays.startNs(today() + 1);
+    /** When time alone may next raise a doubt. */
+    public long nextReviewNs() {
+        return Math.min(JournalDays.startNs(today() + 1), nextEarlyNs(state.calendar.nowNs()));
     }
 
     public void review(int id) {
         Definition definition = state.instruments.get(id);
         Kind kind = definition.terms().kind();
-        LocalDate expiry = definition.expiry();
-        boolean hasPassed = expiry != null && expiry.toEpochDay() < today();
-        boolean lostItsUnderlying = kind.isOption()
-                && state.adjustments.isSettled(definition.terms().underlying());
-        if ((hasPassed || lostItsUnderlying)
+        long earlyNs = earlyNs(id);
+        if (earlyNs != NEVER && early != null) {
+            early.add(new Due(earlyNs, id));
+        }
+        if (earlyNs != NEVER && earlyNs > state.calendar.nowNs()) {
+            state.calendar.needEpochBy(earlyNs);
+        }
+        Phrase why = whyEnded(id, earlyNs <= state.calendar.nowNs());
+        if (why != null
                 && (kind.isOption() || kind == Kind.FUTURE)
                 && state.names.instruments().survives(id)
                 && !state.adjustments.isSettled(id)) {
-            state.doubts.raiseOnInstrument(
-                    id,
-                    Reason.Cause.UNSETTLED_EXPIRY,
-                    hasPassed
-                            ? Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry))
-                            : Phrase.of(Wording.UNDERLYING_SETTLED));
+            state.doubts.raiseOnInstrument(id, Reason.Cause.UNSETTLED_EXPIRY, why);
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.UNSETTLED_EXPIRY);
         }
+    }
+
+    private @Nullable Phrase whyEnded(int id, boolean isDueEarly) {
+        Definition definition = state.instruments.get(id);
+        LocalDate expiry = definition.expiry();
+        if (expiry != null && expiry.toEpochDay() < today()) {
+            return Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry));
+        } else if (definition.terms().kind().isOption() && state.adjustments.isSettled(definition.terms().underlying())) {
+            return Phrase.of(Wording.UNDERLYING_SETTLED);
+        } else if (!isDueEarly) {
+            return null;
+        }
+        Long statedNs = statedNs(id);
+        return statedNs == null
+                ? Phrase.of(Wording.NO_TIME_OF_EXPIRY, String.valueOf(expiry))
+                : Phrase.of(Wording.EXPIRED_AT, Times.toInstant(statedNs));
+    }
+
+    /** From when a contract is doubted although its date has not ended. */
+    private long earlyNs(int id) {
+        Definition definition = state.instruments.get(id);
+        Kind kind = definition.terms().kind();
+        if (!state.versions.has(RuleChange.TIMES_OF_EXPIRY) || !(kind.isOption() || kind == Kind.FUTURE)) {
+            return NEVER;
+        }
+        Long statedNs = statedNs(id);
+        LocalDate expiry = definition.expiry();
+        if (statedNs != null) {
+            return statedNs;
+        }
+        return expiry == null || definition.terms().currency() == Terms.USD || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
+                ? NEVER
+                : Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
+    }
+
+    private @Nullable Long statedNs(int id) {
+        return state.instruments.given(id).risk().expiresAtNs();
+    }
+
+    private long nextEarlyNs(long afterNs) {
+        Due next = state.versions.has(RuleChange.TIMES_OF_EXPIRY) ? early().ceiling(after(afterNs)) : null;
+        return next == null ? NEVER : next.timeNs;
+    }
+
+    private static Due after(long timeNs) {
+        return new Due(timeNs, Integer.MAX_VALUE);
+    }
+
+    private NavigableSet<Due> early() {
+        if (early == null) {
+            NavigableSet<Due> all = new TreeSet<>(ORDER);
+            state.instruments.forEachListed(id -> {
+                if (earlyNs(id) != NEVER) {
+                    all.add(new Due(earlyNs(id), id));
+                }
+            });
+            early = all;
+        }
+        return early;
     }
 
     private long today() {

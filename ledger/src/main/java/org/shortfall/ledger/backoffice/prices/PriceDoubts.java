@@ -161,7 +161,7 @@ public final class PriceDoubts {
             unquoted.afterEpoch();
             contradictedRates.afterEpoch();
             earlyFills.afterEpoch();
-            state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
+            state.calendar.needEpochAt(Math.min(expiries.nextReviewNs(), manual.nextReviewNs()));
             unmentioned.drop(epoch.drops());
             unmentioned.dispute(epoch);
             unmentioned.take(epoch.mentions());

@@ -107,6 +107,11 @@ public final class SplitCalendar implements Section {
         }
     }
 
+    /** Brings the request of {@link #needEpochAt} forward to this time, if it is later. */
+    public void needEpochBy(long timeNs) {
+        needEpochAt(Math.min(timeNs, otherEpochNeededAtNs));
+    }
+
     /** Earliest first. */
     public List<Split> toCome() {
         return toCome;
