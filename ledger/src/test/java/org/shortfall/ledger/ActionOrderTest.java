@@ -572,9 +572,6 @@ class ActionOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a small special dividend whose row has no type flags no option",
-            withExceptions = AssertionError.class)
     void aSpecialDividendThatDoesNotSaySoCallsForTerms() {
         desk.rig.apply(call("CALL", "90", "10"), new OpeningPosition("C", "", "CALL", 1));
         desk.send(dividend(1, "X", "2", 40));
@@ -600,7 +597,7 @@ class ActionOrderTest {
         desk.fill("C", "CALL", 10, "10", 10);
         desk.tick("CALL", "10", 1);
 
-        desk.rig.apply(split(1, 10, 1, 50, 100), dividend(1, "X", "1", 40));
+        desk.rig.apply(split(1, 10, 1, 50, 100), dividend(1, "X", "1", 40).asRegular());
 
         assertThat(doubts(desk, "C")).isEmpty();
     }

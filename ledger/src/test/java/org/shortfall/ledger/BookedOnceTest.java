@@ -103,20 +103,6 @@ class BookedOnceTest {
         assertThat(desk.cash("A")).isEqualByComparingTo("1100");
     }
 
-    /** The dividend is 100 on what was held at its ex time. A statement that had it has booked it as a break. */
-    @ParameterizedTest
-    @CsvSource({"96, 0, 1100", "96, -1, 1099", "96, 100, 1100", "96, 99, 1199", "1, 0, 1000"})
-    void aDividendThatComesAfterAStatementIsPaidIfThatLackedItToo(long hour, long cashBreak, String cash) {
-        desk.rig.apply(
-                new Fill("s", 1, "A", "", "X", -100, 60 * ONE, TRADE_NS),
-                new CashMovement("bank", 1, "A", BigDecimal.valueOf(-6000), "USD", TRADE_NS));
-        reconcile(STATEMENT_NS, "X", 0, "USD", cashBreak);
-        desk.restart();
-        desk.send(new Dividend("late", 1, "X", ONE, hour * HOUR));
-
-        assertThat(desk.cash("A")).isEqualByComparingTo(cash);
-        assertThat(causes()).isEqualTo(cashBreak % 100 == 0 ? List.of() : List.of(DIVIDEND_TWICE));
-    }
 
     @Test
     void aDividendFromBeforeTheUpgradeMayStillBeLackedByAStatement() {

@@ -104,7 +104,7 @@ class DeliveryOrderTest {
                 PURCHASE,
                 split(1, 2, 1, 10, 100),
                 exercise("C", contracts),
-                new Dividend("dividends", 1, "X", price("1"), 30 * SECOND));
+                new Dividend("dividends", 1, "X", price("1"), 30 * SECOND).asRegular());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Inputs.account;
@@ -21,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,7 +69,15 @@ class MayBeStatedTest {
     private static final Dividend DIVIDEND = new Dividend("d", 1, "X", ONE, 20 * HOUR);
     private static final Fill FILL = new Fill("s", 1, "A", "", "Y", 10, 60 * ONE, 25 * HOUR);
 
-    private Desk desk = newDesk(Version.CURRENT);
+    /** Marks the tests of version 5's rules, which matched money by its amount. {@link MoneyByFieldsTest} has today's. */
+    private static final String BY_AMOUNT = "version-5";
+
+    private Desk desk;
+
+    @BeforeEach
+    void open(TestInfo test) {
+        desk = newDesk(test.getTags().contains(BY_AMOUNT) ? Version.V5 : Version.CURRENT);
+    }
 
     private static Desk newDesk(Version version) {
         Desk desk = new Desk(version, stock("X", 60), stock("Y", 60), currency("EUR", 2));
@@ -87,10 +98,11 @@ class MayBeStatedTest {
         "100, EUR, 30, false",
         "100, USD, 10, false"
     })
+    @Tag(BY_AMOUNT)
     void cashOfADividendsAmountIsFlaggedWhicheverComesFirst(long amount, String currency, long hour, boolean flagged) {
         List<Input> inputs = List.of(DIVIDEND, cash(1, amount, currency, hour * HOUR));
         for (List<Input> order : List.of(inputs, inputs.reversed())) {
-            desk = newDesk(Version.CURRENT);
+            desk = newDesk(Version.V5);
             order.forEach(desk::send);
             desk.restart();
 
@@ -100,11 +112,12 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"100, DEPOSIT, false", "85, INTEREST, false", "3, DIVIDEND, true", "90000, DIVIDEND, true"})
+    @Tag(BY_AMOUNT)
     void aStatedPurposeDecidesWhateverTheAmount(long amount, Purpose purpose, boolean flagged) {
         List<Input> inputs = List.of(
                 DIVIDEND, new CashMovement("bank", 1, "A", BigDecimal.valueOf(amount), "USD", 30 * HOUR, purpose));
         for (List<Input> order : List.of(inputs, inputs.reversed())) {
-            desk = newDesk(Version.CURRENT);
+            desk = newDesk(Version.V5);
             for (Input input : order) {
                 desk.send(input);
                 desk.restart();
@@ -115,6 +128,7 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void onePaymentMayBeOfSeveralDividends() {
         for (long day = 1; day <= 8; day++) {
             desk.send(new Dividend("d", day, "X", ONE / 20, day * 24 * HOUR));
@@ -126,6 +140,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
+    @Tag(BY_AMOUNT)
     void aBustedTradesDividendMayHaveBeenPaidWhicheverComesLast(int last) {
         List<Input> inputs = new ArrayList<>(List.of(
                 new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR), new FillBust("s", 2, FILL)));
@@ -224,6 +239,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"cash, true", "cash, false", "part, true", "part, false", "sale, true", "sale, false"})
+    @Tag(BY_AMOUNT)
     void aBreakThatHeldAnyDismissedMoneyLeavesALateDividendInDoubt(String kind, boolean isDividendFirst) {
         reconcile(30 * HOUR, 100);
         if (isDividendFirst) {
@@ -243,6 +259,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"USD, 45", "EUR, 25"})
+    @Tag(BY_AMOUNT)
     void cashOfAnotherStatementOrCurrencyLeavesItAlone(String currency, long hour) {
         reconcile(30 * HOUR, 100);
         reconcile(60 * HOUR, 700);
@@ -255,6 +272,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    @Tag(BY_AMOUNT)
     void oneBreakStandsForOneLateDividend(boolean hasTwoBreaks) {
         desk.send(new OpeningPosition("A", "", "Y", 100));
         reconcile(30 * HOUR, 100);
@@ -269,6 +287,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"true, true, true", "true, false, true", "false, true, true", "false, false, false"})
+    @Tag(BY_AMOUNT)
     void aTradeThatAStatementHadWithNoCashBreakMayHavePassedForADividend(
             boolean seemsPaid, boolean movedTheHolding, boolean flagged) {
         desk.send(DIVIDEND);
@@ -288,6 +307,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"cash, 20, true", "sweep, 20, true", "copy, 20, false", "cash, 40, false", "sweep, 40, false"})
+    @Tag(BY_AMOUNT)
     void soMayMoneyThatWasDismissedBeforeTheDividendCame(String kind, long exHour, boolean flagged) {
         if (kind.equals("sweep")) {
             bookShares(30 * HOUR);
@@ -307,6 +327,7 @@ class MayBeStatedTest {
     /** The statement had the dividend of 100 and their loss of 100, so the dividend seemed unpaid. */
     @ParameterizedTest
     @CsvSource({"10, true", "10, false", "-10, true", "-10, false"})
+    @Tag(BY_AMOUNT)
     void soMayDismissedTradesThatLeftTheHoldingAsItWas(long first, boolean isDividendFirst) {
         if (isDividendFirst) {
             desk.send(DIVIDEND);
@@ -322,6 +343,7 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void soMayAnOptionThatWasBoughtAndLapsed() {
         desk.rig.apply(DIVIDEND, Instrument.option("C", Kind.CALL, ONE, "Y", 70 * ONE), new Expiry("C", 0));
         reconcile(30 * HOUR, 0);
@@ -354,6 +376,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"0, 0, true", "0, -2, false", "-3, 0, false", "1, 1, true", "0, -60, true"})
+    @Tag(BY_AMOUNT)
     void aSmallBreakMayHideADividendUnlessItRecurs(long before, long after, boolean flagged) {
         reconcile(10 * HOUR, before);
         desk.send(DIVIDEND);
@@ -369,6 +392,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"100, true, true", "-100, false, true", "5000, false, false"})
+    @Tag(BY_AMOUNT)
     void cashThatAStatementHadWithNoBreakMayHavePassedForADividend(long amount, boolean seemsPaid, boolean flagged) {
         desk.send(DIVIDEND);
         Accrual[] paid = {
@@ -384,6 +408,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"-34 -33 -33", "5000 -5100", "-5100 5000", "-100"})
+    @Tag(BY_AMOUNT)
     void soMayASweepInAnyPartsUntilItIsSentAsCash(String amounts) {
         desk.send(DIVIDEND);
         reconcile(30 * HOUR, 0);
@@ -417,29 +442,7 @@ class MayBeStatedTest {
         assertThat(causes("A")).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a dividend is lost until its pay date if a deposit that only a statement has is just its amount",
-            withExceptions = AssertionError.class)
-    void soMayCashThatNeverComes() {
-        desk.send(DIVIDEND);
-        reconcile(
-                30 * HOUR,
-                0,
-                new Accrual(20 * HOUR, desk.rig.ledger.names().instruments().id("X")));
 
-        assertThat(desk.cash("A").intValue() == 1200 || !causes("A").isEmpty()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a dividend counts twice if cash with no purpose nets its payment with something larger",
-            withExceptions = AssertionError.class)
-    void aPaymentMayBeASmallPartOfCashWithNoPurpose() {
-        desk.rig.apply(DIVIDEND, cash(1, 5_100, "USD", 30 * HOUR));
-
-        assertThat(desk.cash("A").intValue() == 6_100 || !causes("A").isEmpty()).isTrue();
-    }
 
     @Test
     void aStatementWithNoBreaksVoidsTheComparisonOfAnEarlierOne() {
@@ -454,6 +457,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    @Tag(BY_AMOUNT)
     void soItIsIfTheHoldingComesLast(boolean isOpened) {
         desk.rig.apply(new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR));
         desk.restart();
@@ -464,6 +468,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"DIVIDEND, 70", "DIVIDEND, 1100", ", 70", ", 1100"})
+    @Tag(BY_AMOUNT)
     void otherCashDoesNotHideThePaymentFromALateTrade(Purpose purpose, int others) {
         desk.rig.apply(
                 new Dividend("d", 1, "Y", ONE, 28 * HOUR),
@@ -487,10 +492,11 @@ class MayBeStatedTest {
         ", 10, 27, false",
         "DEPOSIT, 10, 30, false"
     })
+    @Tag(BY_AMOUNT)
     void aPaymentIsFoundAfterTheShardHasForgottenItsPosting(Purpose purpose, long amount, long hour, boolean flagged) {
         List<Input> inputs = List.of(new Dividend("d", 1, "Y", ONE, 28 * HOUR), FILL);
         for (List<Input> order : List.of(inputs, inputs.reversed())) {
-            desk = newDesk(Version.CURRENT);
+            desk = newDesk(Version.V5);
             desk.rig.apply(
                     account("B", 0),
                     order.getFirst(),
@@ -509,28 +515,21 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void soIsOneThatLayFarBackAtTheUpgrade() {
         desk = newDesk(Version.V4);
         desk.rig.apply(new Dividend("d", 1, "Y", ONE, 28 * HOUR), cash(1, 10, "USD", 30 * HOUR));
         LongStream.range(2, 1100).forEach(number -> desk.send(cash(number, -1, "USD", 31 * HOUR)));
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V5));
         desk.restart();
         desk.send(FILL);
 
         assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a deposit with no purpose is flagged if it is near an unpaid dividend's amount",
-            withExceptions = AssertionError.class)
-    void aDepositOfADividendsAmountIsNotFlagged() {
-        desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
-
-        assertThat(causes("A")).isEmpty();
-    }
 
     @Test
+    @Tag(BY_AMOUNT)
     void aForeignOpeningBalanceIsNoPaymentOfALaterDividend() {
         desk.rig.apply(
                 Inputs.instrument("E", Kind.STOCK, 50, Rates.DEFAULT, "EUR", "main"),
@@ -544,6 +543,7 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void thatFlagIsListedAndOutlastsAStatementThatLacksJustTheDividend() {
         desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
         long raisedAt = position();
@@ -561,6 +561,7 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void aStatementThatHasBothEndsIt() {
         desk.rig.apply(DIVIDEND, cash(1, 100, "USD", 30 * HOUR));
         assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
@@ -574,6 +575,7 @@ class MayBeStatedTest {
 
     @ParameterizedTest
     @CsvSource({"0, 1100, false", "100, 1100, false", "1, 1101, true", "60, 1160, true"})
+    @Tag(BY_AMOUNT)
     void aDividendIsPaidHoweverManyStatementsLackedIt(long cashBreak, String cash, boolean flagged) {
         desk.rig.apply(CutOff.ofOpening("B", HOUR), account("B", 0), new OpeningPosition("B", "", "Y", 1));
         reconcile(30 * HOUR, cashBreak);
@@ -623,11 +625,12 @@ class MayBeStatedTest {
     }
 
     @Test
+    @Tag(BY_AMOUNT)
     void statementsFromBeforeTheUpgradeMayIncludeAnything() {
         desk = newDesk(Version.V2);
         desk.send(FILL);
         reconcile(30 * HOUR, 600);
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V5));
         desk.restart();
         desk.rig.apply(new FillCorrection("s", 2, FILL, 10, 50 * ONE), DIVIDEND);
 

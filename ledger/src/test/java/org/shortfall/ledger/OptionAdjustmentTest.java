@@ -200,7 +200,7 @@ class OptionAdjustmentTest {
     void aDividendOfOverFivePercentFlagsTheOptionsHoldersUntilEachIsConfirmed(String amount, boolean isFlagged) {
         hold(desk, "A", call("C", "120", "15"), -10);
         desk.send(new OpeningPosition("B", "", "X", 100));
-        desk.send(new Dividend("actions", 1, "X", price(amount), 10 * SECOND));
+        desk.send(new Dividend("actions", 1, "X", price(amount), 10 * SECOND).asRegular());
         desk.clock(10);
         assertThat(doubts(desk, "A").contains(UNADJUSTED_OPTION)).isEqualTo(isFlagged);
         assertThat(doubts(desk, "B")).isEmpty();

@@ -54,7 +54,8 @@ class OptionSettlementTest {
     @ParameterizedTest
     @CsvSource({
         "130, '', 30, SAVED",
-        "130, '', 32.5, SAVED",
+        "130, '', 32.5, REFUSED",
+"130, '', 30.01, REFUSED",
         "130, '', 16, REFUSED",
         "130, '', 40, REFUSED",
         "90, '', 2, REFUSED",
@@ -71,7 +72,7 @@ class OptionSettlementTest {
     @CsvSource({"X, 116", "C, 16"})
     void anOverrideOfEitherMarkLetsAnyPriceThrough(String instrument, String mark) {
         Desk desk = desk("stock", "130", "");
-        assertThat(desk.refusal(new Expiry("C", price("16")))).contains("that is 30 with X at 130");
+        assertThat(desk.refusal(new Expiry("C", price("16")))).contains("add underlying_price");
 
         desk.send(new PriceOverride(instrument, price(mark), "ann", "the fixing", (CLOSE + DAY) * SECOND));
 
@@ -84,8 +85,37 @@ class OptionSettlementTest {
         desk.tick("X", "118", CLOSE);
         desk.tick("X", "114", CLOSE + DAY);
 
-        assertThat(desk.send(new Expiry("C", price("25")))).isEqualTo(REFUSED);
-        assertThat(desk.send(new Expiry("C", price("10")))).isEqualTo(SAVED);
+        assertThat(desk.send(new Expiry("C", price("25")).fixedAt(price("125")))).isEqualTo(REFUSED); assertThat(desk.send(new Expiry("C", price("10")).fixedAt(price("110")))).isEqualTo(SAVED); }
+
+    @ParameterizedTest
+    @CsvSource({
+        "stock, 130, 31, 131, SAVED",
+        "stock, 130, 30, 131, REFUSED",
+        "stock, 130, 31.01, 131, REFUSED",
+        "stock, 130, 50, 150, REFUSED",
+        "index, 130, 30, , REFUSED",
+        "index, 130, 30.257, 130.257, SAVED",
+        "index, 130, 30.26, 130.257, REFUSED",
+        "index, 101, 0, , REFUSED",
+        "index, 99, 0, , REFUSED",
+        "index, 99, 0, 100.5, REFUSED",
+        "index, 101, 0, 99.5, SAVED",
+        "index, 90, 0, , SAVED"
+    })
+    void aPriceMustFollowExactlyFromTheFixing(String kind, String mark, String price, String fixing, Outcome outcome) {
+        Desk desk = desk(kind, mark, "");
+        Expiry expiry = new Expiry("C", price(price));
+
+        assertThat(desk.send(fixing == null ? expiry : expiry.fixedAt(price(fixing)))).isEqualTo(outcome);
+        assertThat(doubts(desk, "A").isEmpty()).isEqualTo(outcome == SAVED);
+    }
+
+    @Test
+    void aFixingInTheMoneyAwaitsTheAssignmentThoughTheMarkIsNot() {
+        Desk desk = desk("stock", "99", "");
+        desk.send(new Expiry("C", 0).fixedAt(price("100.5")));
+
+        assertThat(doubts(desk, "A")).containsExactly(AWAITED_DELIVERY);
     }
 
     @ParameterizedTest
@@ -95,9 +125,9 @@ class OptionSettlementTest {
         desk.send(Delivery.assignment("occ", 1, "B", "", "C", Quantity.of(10), CLOSE * SECOND));
         Tick close = new Tick("X", price("110"), CLOSE * SECOND);
         if (inOneBatch) {
-            desk.rig.apply(new Expiry("C", price("0.01")), close);
+            desk.rig.apply(new Expiry("C", 0), close);
         } else {
-            desk.send(new Expiry("C", price("0.01")));
+            desk.send(new Expiry("C", 0));
             restart(desk);
             desk.send(close);
         }
@@ -111,7 +141,7 @@ class OptionSettlementTest {
         desk.send(new PriceConfirmation("C", "ann", "not assigned", (CLOSE + DAY) * SECOND));
         desk.tick("X", "111", CLOSE + 1);
         assertThat(doubts(desk, "A")).isEmpty();
-        assertThat(desk.cash("A")).isEqualByComparingTo("-10");
+        assertThat(desk.cash("A")).isZero();
     }
 
     @ParameterizedTest
@@ -163,9 +193,6 @@ class OptionSettlementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an option can be settled at a price that is wrong by up to 2% of its underlying",
-            withExceptions = AssertionError.class)
     void aMisprintNearTheRightPriceIsRefusedOrFlagged() {
         Desk desk = desk("stock", "130", "");
 

@@ -37,7 +37,7 @@ record Fixings(Sections state, int option) {
                 : marks.closes(option).anyMatch(close -> close != 0 && isValueAt(close, price));
         return isBorneOut
                 ? null
-                : "%s can't be settled at %s without the fixing of %s, as no mark of it gives exactly that price: add underlying_price"
+                : "%s can't be settled at %s, as an option ends at exactly what it is in the money by, and no mark of %s bears that out: add underlying_price, the fixing"
                         .formatted(name, Decimals.format(price), underlying);
     }
 

@@ -1,0 +1,98 @@
+package org.shortfall.ledger;
+
+import org.shortfall.protocol.Activation;
+import org.shortfall.model.Times;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Version;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Quantity;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.shortfall.model.OpeningPosition;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.Reason;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.currency;
+import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Decimals.ONE;
+
+/** A holds a future whose expiry date is day 10. */
+class TimesOfExpiryTest {
+    private static final long DAY_10 = 10 * 86_400;
+    private static final long HOUR = 3_600;
+
+    private static Desk desk(Version version, String currency) {
+        Desk desk = new Desk(
+                version,
+                currency("JPY", 1),
+                terms("F kind=future price=100 multiplier=1 contract_margin=5 expiry=1970-01-11 currency=" + currency),
+                account("A", 0),
+                new OpeningPosition("A", "", "F", Quantity.of(1), 100 * ONE));
+        desk.clock(DAY_10 - 10 * HOUR);
+        return desk;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JPY, false", "JPY, true", "USD, false"})
+    void aContractIsFlaggedFromItsStatedTime(String currency, boolean restarts) {
+        Desk desk = desk(Version.CURRENT, currency);
+        expireAt(desk, DAY_10 + HOUR);
+        desk.clock(DAY_10 + HOUR - 1);
+        assertThat(unsettled(desk)).isEmpty();
+
+        if (restarts) {
+            desk.restart();
+        }
+        desk.clock(DAY_10 + HOUR);
+        assertThat(unsettled(desk)).containsExactly("it expired at 1970-01-11T01:00:00Z");
+
+        desk.send(new Expiry("F", 100 * ONE));
+        assertThat(unsettled(desk)).isEmpty();
+    }
+
+    @Test
+    void oneOutsideUsdWithNoTimeIsFlaggedOnItsLastDayUntilItStatesOne() {
+        Desk desk = desk(Version.CURRENT, "JPY");
+        assertThat(unsettled(desk)).isEmpty();
+
+        desk.clock(DAY_10);
+        assertThat(unsettled(desk)).singleElement().asString().contains("state its expires_at");
+
+        expireAt(desk, DAY_10 + 5 * HOUR);
+        assertThat(unsettled(desk)).isEmpty();
+    }
+
+    @Test
+    void oneInUsdWithNoTimeLastsItsWholeDay() {
+        Desk desk = desk(Version.CURRENT, "USD");
+        desk.clock(DAY_10 + 29 * HOUR);
+
+        assertThat(unsettled(desk)).isEmpty();
+    }
+
+    @Test
+    void theUpgradeFlagsOneThatVersion5TookForLive() {
+        Desk desk = desk(Version.V5, "JPY");
+        desk.clock(DAY_10 + 20 * HOUR);
+        assertThat(unsettled(desk)).isEmpty();
+
+        desk.rig.apply(new Activation(Version.CURRENT));
+        assertThat(unsettled(desk)).hasSize(1);
+    }
+
+    private static void expireAt(Desk desk, long timeS) {
+        assertThat(desk.send(InstrumentChange.ofRisk("F", RiskTerms.ofContract(null, timeS * Times.NS_PER_S, null))))
+                .isEqualTo(Outcome.SAVED);
+    }
+
+    private static List<String> unsettled(Desk desk) {
+        return desk.rig.margin("A").reasons().stream()
+                .filter(reason -> reason.cause() == Reason.Cause.UNSETTLED_EXPIRY)
+                .map(Reason::detail)
+                .toList();
+    }
+}
