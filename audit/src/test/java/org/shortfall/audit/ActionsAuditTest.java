@@ -56,7 +56,7 @@ class ActionsAuditTest {
                 new Fill("venue", 1, "A", "", "ACME", 1, 80 * ONE, 40),
                 new Tick("ACME", 62 * ONE, 60),
                 new PriceOverride("ACME", 61 * ONE, "ann", "bad print", 70),
-                new Expiry("CALL", ONE),
+                new Expiry("CALL", ONE).fixedAt(6066666667L),
                 new PriceRelease("ACME", "ann", "it was right", 80));
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.commit(new Records(1, morning));

@@ -279,38 +279,30 @@ class StatementApiTest {
                 "[{'source':'div','sequence':%d,'account':'DIV','instrument':'D%1$d','quantity':%d,'price':'50','time':'%s'}]";
         // The short is covered after its ex time, and the purchase is reported after its own.
         post("fills", fill.formatted(1, 1000, hoursAgo(80)));
-        post("dividends", dividend.formatted(1, "0.8", hoursAgo(90)));
-        post("dividends", dividend.formatted(2, "0.5", hoursAgo(85)));
+        Object first = hoursAgo(90);
+        Object second = hoursAgo(85);
+        post("dividends", dividend.formatted(1, "0.8", first));
+        post("dividends", dividend.formatted(2, "0.5", second));
         post("fills", fill.formatted(2, 100, hoursAgo(95)));
         String owed = "-45750";
 
-        assertThat(reconcileDividends(70, "-45000").findValuesAsText("difference"))
-                .containsExactly("750");
-        assertThat(reconcileDividends(60, "-44950").findValuesAsText("difference"))
-                .containsExactly("800");
-        assertThat(cashOfDividends()).isEqualTo(owed);
-        assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
-
-        // With a fee as well, nothing tells whether the first has been paid.
-        assertThat(reconcileDividends(50, "-44951")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo(owed);
+        // With no pay dates, not even a statement that agrees shows which of them it has.
+        assertThat(reconcileDividends(70, owed)).hasSize(1);
         assertThat(get("accounts/DIV").findValuesAsText("reason")).contains("half_loaded");
 
-        // Nor does it with a fee that outweighs the first, so that the break points the other way.
-        assertThat(reconcileDividends(45, "-45950")).hasSize(1);
+        String dated = dividend.replace("}]", ",'pay_date':'%s'}]");
+        post("dividends", dated.formatted(1, "0.8", first, hoursAgo(35)));
+        post("dividends", dated.formatted(2, "0.5", second, hoursAgo(65)));
+        assertThat(reconcileDividends(70, "-45000")).isEmpty();
+        assertThat(reconcileDividends(60, "-44950")).isEmpty();
         assertThat(cashOfDividends()).isEqualTo(owed);
-
-        // Nor with a break that is small, as it may be a deposit of nearly the dividend.
-        assertThat(reconcileDividends(42, "-45790")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo(owed);
-
-        assertThat(reconcileDividends(40, "-45751")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo("-45751");
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
 
-        // Once it is paid, a break of its size is a break like any other.
-        assertThat(reconcileDividends(30, "-44951")).hasSize(1);
-        assertThat(cashOfDividends()).isEqualTo("-44951");
+        // A withdrawal that nobody sent is not taken for the first dividend, although it has just that amount.
+        assertThat(reconcileDividends(50, "-45750").findValuesAsText("difference")).containsExactly("-800");
+        assertThat(reconcileDividends(30, "-46550")).isEmpty();
+        assertThat(cashOfDividends()).isEqualTo("-46550");
+        assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
     }
 
     @Test
@@ -321,8 +313,8 @@ class StatementApiTest {
         post("positions", "[{'instrument':'D3','quantity':333," + opened + "}]");
         post(
                 "dividends",
-                "[{'source':'div','sequence':3,'instrument':'D3','amount':'0.125','ex_time':'%s'}]"
-                        .formatted(hoursAgo(90)));
+                "[{'source':'div','sequence':3,'instrument':'D3','amount':'0.125','ex_time':'%s','pay_date':'%s'}]" .formatted(hoursAgo(90), hoursAgo(20)));
+ cluster.post("a1", "/v1/cash", "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','purpose':'dividend'}]").isError(400, "leave the payment out");
         post(
                 "cash",
                 "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','time':'%s'}]"
@@ -331,16 +323,11 @@ class StatementApiTest {
         String statement = """
             {'positions':[{'account':'TWICE','instrument':'D3','quantity':333}],'cash':[{'account':'TWICE','amount':'41.63'}],
              'as_of':'%s','operator':'ann','reason':'nightly'}""";
-        post("reconcile/apply", statement.formatted(hoursAgo(10)));
-        assertThat(get("accounts/TWICE/detail").findValuesAsText("reason")).contains("dividend_twice");
+        assertThat(get("accounts/TWICE/detail").findValuesAsText("reason")).contains("no_purpose");
 
-        post(
-                "cash",
-                "[{'source':'bank','sequence':2,'account':'TWICE','amount':'-41.63','time':'%s'}]"
-                        .formatted(hoursAgo(5)));
         post("reconcile/apply", statement.formatted(hoursAgo(1)));
         assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.62");
-        assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("dividend_twice");
+        assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("no_purpose");
     }
 
     @Test

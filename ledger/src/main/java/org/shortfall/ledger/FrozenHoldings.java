@@ -78,6 +78,10 @@ public final class FrozenHoldings {
     private final Map<Integer, PaidDividends> dividends;
 
     private final PayDates payDates;
+
+/** Dividends that are payable after this are left out of cash. With no cut-off it is the present. */
+private final long paidByNs;
+
  private final ByAccount<Closed> cutOffs;
     private final ByAccount<Load> loads;
     private final ByAccount<UndatedOpenings.Known> openings;
@@ -108,6 +112,7 @@ public final class FrozenHoldings {
         dividends = state.dividends.allPaid();
 
         payDates = state.dividends.payDates();
+ paidByNs = cutOffNs == Long.MAX_VALUE ? state.postings.presentNs() : cutOffNs;
  cutOffs = state.cutOffs.copy();
         loads = state.loads.latest.copy();
         openings = state.undated.times.copy();
@@ -171,7 +176,7 @@ public final class FrozenHoldings {
 
     private Inventory.Packed pack(int account, Book scratch, int copy, Inventory.Packer packer, LaterPostings later) {
         scratch.history().accruals(copy).forEach((accrual, amount) -> {
-            BigDecimal unpaid = payDates.unpaidAt(accrual, amount, cutOffNs);
+            BigDecimal unpaid = payDates.unpaidAt(accrual, amount, paidByNs);
             if (unpaid.signum() != 0) {
                 scratch.addCash(copy, currencyIdOf(accrual.instrument()), unpaid.negate());
             }
