@@ -74,7 +74,11 @@ final class ActionsCommand extends Subcommand {
     }
 
     private static String details(Dividend dividend) {
-        return "%s at %s, %s (%s %d)" .formatted( Decimals.format(dividend.amount()), Times.toInstant(dividend.exTimeNs()), dividend.payTimeNs() == 0 ? "no pay date" : "payable " + Times.toInstant(dividend.payTimeNs()),
+        return "%s at %s, %s (%s %d)"
+                .formatted(
+                        Decimals.format(dividend.amount()),
+                        Times.toInstant(dividend.exTimeNs()),
+                        dividend.payTimeNs() == 0 ? "no pay date" : "payable " + Times.toInstant(dividend.payTimeNs()),
                         dividend.source(),
                         dividend.sequence());
     }

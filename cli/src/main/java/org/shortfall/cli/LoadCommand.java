@@ -146,9 +146,11 @@ final class LoadCommand extends Subcommand {
         }
         ClusterInstruments instruments = new ClusterInstruments(cluster);
         // A file of dividends does not name the options that they may adjust.
-        Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES && kind != RowKind.DIVIDENDS && !file.table().describesContracts()
-                        ? Optional.empty()
-                        : instruments.all();
+        Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES
+                        && kind != RowKind.DIVIDENDS
+                        && !file.table().describesContracts()
+                ? Optional.empty()
+                : instruments.all();
         return all.orElseGet(() -> instruments.named(file.instrumentsNamed())).underEveryName();
     }
 

@@ -113,8 +113,9 @@ final class ReconcileCommand extends Subcommand {
         List<String> heldBack = Break.accountsOf(breaks, Break::heldBack);
         int undated = Break.accountsOf(breaks, Break::unpaidDividends).size();
         if (undated > 0) {
-            err().println("Accounts that are owed a dividend with no pay date: " + undated
-                    + ". 'shortfall actions' lists those dividends. Load them again with the column pay_date, and run this again.");
+            err().println(
+                            "Accounts that are owed a dividend with no pay date: " + undated
+                                    + ". 'shortfall actions' lists those dividends. Load them again with the column pay_date, and run this again.");
         }
         long count = breaks.stream()
                 .filter(each -> !each.unpaidDividends() && !(apply && each.heldBack()))

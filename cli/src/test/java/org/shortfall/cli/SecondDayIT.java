@@ -125,16 +125,27 @@ class SecondDayIT {
                             .err())
                     .contains("has been booked");
 
-            String dividend = "source,sequence,instrument,amount,type,ex_time\n%s,1,AAA,1,regular," + now.minusSeconds(60);
- assertThat(cluster.run("load", "dividends", file("d.csv", dividend.replace("regular", "").formatted("monday"))).err()).contains("--set type=regular");
- cluster.load("dividends", dividend.formatted("monday"));
+            String dividend =
+                    "source,sequence,instrument,amount,type,ex_time\n%s,1,AAA,1,regular," + now.minusSeconds(60);
+            assertThat(cluster.run(
+                                    "load",
+                                    "dividends",
+                                    file(
+                                            "d.csv",
+                                            dividend.replace("regular", "").formatted("monday")))
+                            .err())
+                    .contains("--set type=regular");
+            cluster.load("dividends", dividend.formatted("monday"));
             assertThat(cluster.run("load", "dividends", file("d.csv", dividend.formatted("tuesday")))
                             .err())
                     .contains("already has a dividend");
             assertThat(cluster.output("export", "--cash")).contains("LATE,-4801");
- // Once it has a pay date that is still to come, it is left out, as in a statement.
- cluster.load("dividends", "Pay Date," + dividend.formatted(LocalDate.now(ZoneOffset.UTC).plusDays(9) + ",monday"));
- assertThat(cluster.output("export", "--cash")).contains("LATE,-4901");
+            // Once it has a pay date that is still to come, it is left out, as in a statement.
+            cluster.load(
+                    "dividends",
+                    "Pay Date,"
+                            + dividend.formatted(LocalDate.now(ZoneOffset.UTC).plusDays(9) + ",monday"));
+            assertThat(cluster.output("export", "--cash")).contains("LATE,-4901");
             Shell.await(
                     "the files", () -> Set.copyOf(cluster.recomputed("a")).equals(Set.copyOf(cluster.exported("a"))));
         }

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
  * A position or a balance on which the cluster and a statement disagree, as of the statement's cut-off.
  *
  * @param instrument empty for a balance
-  * @param currency empty for a position
+ * @param currency empty for a position
  * @param booked for a balance, without the dividends whose pay dates are after the cut-off
  * @param heldBack none of its account's breaks can be booked, as the statement may or may not allow for a bust or
  *     correction that came after its cut-off, or for a dividend with no pay date, or is from before a merger or a change of terms

@@ -16,13 +16,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-
-import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
-import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.protocol.service.AccountStatement;
@@ -56,7 +53,7 @@ final class Comparison {
     private final Function<String, Article> articles;
     private final boolean withCash;
     private final boolean toAdjust;
-    
+
     private final SortedMap<String, BigDecimal> bookedCash;
     private final List<Break> breaks = new ArrayList<>(0);
     private final List<OfPosition> positions = new ArrayList<>(0);
@@ -69,7 +66,6 @@ final class Comparison {
     private final Set<String> partlyAmended = new HashSet<>();
 
     private final List<Accrued> dividends;
-    
 
     private boolean heldBack;
 
@@ -90,7 +86,7 @@ final class Comparison {
         this.articles = articles;
         this.dividends = dividends;
         this.toAdjust = toAdjust;
-        
+
         withCash = !stated.cash().isEmpty();
         bookedCash = new TreeMap<>(booked.cash());
         Map<Key, Sides> holdings = new LinkedHashMap<>();
@@ -148,7 +144,6 @@ final class Comparison {
     List<OfCash> cashAdjustments() {
         return cash;
     }
-
 
     private Key keyOf(String book, String instrument, boolean byBook) {
         return new Key(byBook ? book : "", articles.apply(instrument));
@@ -226,18 +221,21 @@ final class Comparison {
         }
     }
 
-
     private void compare(String currency, BigDecimal booked, BigDecimal stated) {
         BigDecimal change = stated.subtract(booked);
         BigDecimal amended = sum(cashAmendments.stream()
                 .filter(later -> later.currency().equals(currency))
                 .map(Amendment::cash));
-        boolean lacksPayDate = dividends.stream().anyMatch(each -> each.currency().equals(currency));
-        if (!lacksPayDate && Stream.of(change, change.subtract(amended)).anyMatch(rest -> rest.abs().compareTo(roundingOf(stated)) <= 0)) {
+        boolean lacksPayDate =
+                dividends.stream().anyMatch(each -> each.currency().equals(currency));
+        if (!lacksPayDate
+                && Stream.of(change, change.subtract(amended))
+                        .anyMatch(rest -> rest.abs().compareTo(roundingOf(stated)) <= 0)) {
             return;
         }
         heldBack |= lacksPayDate || amended.signum() != 0 || partlyAmended.contains(currency);
-        breaks.add(new Break(account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated), false, lacksPayDate));
+        breaks.add(new Break(
+                account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated), false, lacksPayDate));
         if (toAdjust && !lacksPayDate) {
             if (!currency.equals(Instrument.BASE_CURRENCY)
                     && articles.apply(currency).use() != Use.CURRENCY) {

@@ -228,10 +228,8 @@ public final class Reconciler {
         }
         List<OfPosition> lines = account.comparison.positionAdjustments();
         List<StatementAdjustment> parts = new ArrayList<>();
-        boolean done = lines.isEmpty()
-                && account.comparison.cashAdjustments().isEmpty()
-                
-                && !account.halfLoaded;
+        boolean done = lines.isEmpty() && account.comparison.cashAdjustments().isEmpty() && !account.halfLoaded;
+
         for (int from = 0; !done; from += StatementAdjustment.MAX_LINES) {
             int to = Math.min(lines.size(), from + StatementAdjustment.MAX_LINES);
             done = to == lines.size();

@@ -78,7 +78,8 @@ class CorporateActionsApiTest {
         Instant exTime = before.plusMillis(700);
         post(
                 "dividends",
-                "{'source':'s','sequence':1,'instrument':'DIV','amount':'1.5','ex_time':'%s','pay_date':'%1$s'}".formatted(exTime));
+                "{'source':'s','sequence':1,'instrument':'DIV','amount':'1.5','ex_time':'%s','pay_date':'%1$s'}"
+                        .formatted(exTime));
 
         awaitEquity(account, "10150.00");
 

@@ -299,7 +299,8 @@ class StatementApiTest {
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
 
         // A withdrawal that nobody sent is not taken for the first dividend, although it has just that amount.
-        assertThat(reconcileDividends(50, "-45750").findValuesAsText("difference")).containsExactly("-800");
+        assertThat(reconcileDividends(50, "-45750").findValuesAsText("difference"))
+                .containsExactly("-800");
         assertThat(reconcileDividends(30, "-46550")).isEmpty();
         assertThat(cashOfDividends()).isEqualTo("-46550");
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
@@ -313,8 +314,13 @@ class StatementApiTest {
         post("positions", "[{'instrument':'D3','quantity':333," + opened + "}]");
         post(
                 "dividends",
-                "[{'source':'div','sequence':3,'instrument':'D3','amount':'0.125','ex_time':'%s','pay_date':'%s'}]" .formatted(hoursAgo(90), hoursAgo(20)));
- cluster.post("a1", "/v1/cash", "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','purpose':'dividend'}]").isError(400, "leave the payment out");
+                "[{'source':'div','sequence':3,'instrument':'D3','amount':'0.125','ex_time':'%s','pay_date':'%s'}]"
+                        .formatted(hoursAgo(90), hoursAgo(20)));
+        cluster.post(
+                        "a1",
+                        "/v1/cash",
+                        "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','purpose':'dividend'}]")
+                .isError(400, "leave the payment out");
         post(
                 "cash",
                 "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','time':'%s'}]"
@@ -326,7 +332,7 @@ class StatementApiTest {
         assertThat(get("accounts/TWICE/detail").findValuesAsText("reason")).contains("no_purpose");
 
         post("reconcile/apply", statement.formatted(hoursAgo(1)));
-        assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.62");
+        assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.63");
         assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("no_purpose");
     }
 

@@ -1,7 +1,6 @@
 package org.shortfall.ledger;
 
 import java.math.BigDecimal;
-import org.shortfall.ledger.actions.PayDates;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.backoffice.openings.Loads.Load;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
@@ -79,10 +79,10 @@ public final class FrozenHoldings {
 
     private final PayDates payDates;
 
-/** Dividends that are payable after this are left out of cash. With no cut-off it is the present. */
-private final long paidByNs;
+    /** Dividends that are payable after this are left out of cash. With no cut-off it is the present. */
+    private final long paidByNs;
 
- private final ByAccount<Closed> cutOffs;
+    private final ByAccount<Closed> cutOffs;
     private final ByAccount<Load> loads;
     private final ByAccount<UndatedOpenings.Known> openings;
     private final ByAccount<Shown> history;
@@ -112,8 +112,8 @@ private final long paidByNs;
         dividends = state.dividends.allPaid();
 
         payDates = state.dividends.payDates();
- paidByNs = cutOffNs == Long.MAX_VALUE ? state.postings.presentNs() : cutOffNs;
- cutOffs = state.cutOffs.copy();
+        paidByNs = cutOffNs == Long.MAX_VALUE ? state.postings.presentNs() : cutOffNs;
+        cutOffs = state.cutOffs.copy();
         loads = state.loads.latest.copy();
         openings = state.undated.times.copy();
         history = state.history.accounts.copy();
@@ -213,7 +213,8 @@ private final long paidByNs;
         return market.listing(names.instruments().survivor(instrument)).terms().currency();
     }
 
-    private String currencyOf(int instrument) { int currency = currencyIdOf(instrument);
+    private String currencyOf(int instrument) {
+        int currency = currencyIdOf(instrument);
         return currency == Terms.USD
                 ? Instrument.BASE_CURRENCY
                 : names.instruments().name(currency);

@@ -11,7 +11,6 @@ import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.BUST_AFTER_STATEMENT;
-import static org.shortfall.model.Reason.Cause.DIVIDEND_TWICE;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
 
@@ -102,7 +101,6 @@ class BookedOnceTest {
         assertThat(desk.rig.apply(dividends).outcomes()).containsExactly(SAVED, SAVED, REFUSED, SAVED, REFUSED);
         assertThat(desk.cash("A")).isEqualByComparingTo("1100");
     }
-
 
     @Test
     void aDividendFromBeforeTheUpgradeMayStillBeLackedByAStatement() {

@@ -228,7 +228,14 @@ final class EveryKindJournal {
             case ALIAS -> new Alias(name, "ALIAS" + random.nextInt(4), pastNs());
             case BOOKING -> new Booking(inDoubt, doubtedAt, "ann", "it is another trade");
             case CASH_MOVEMENT ->
-                new CashMovement("bank", ++sequence, account(), amount(), pick(List.of("USD", "EUR")), pastNs(), sequence % 3 == 0 ? CashMovement.Purpose.TRANSFER : null);
+                new CashMovement(
+                        "bank",
+                        ++sequence,
+                        account(),
+                        amount(),
+                        pick(List.of("USD", "EUR")),
+                        pastNs(),
+                        sequence % 3 == 0 ? CashMovement.Purpose.TRANSFER : null);
             case CLOSE_SOURCE -> new CloseSource(pick(List.of("old", "old", "old", "bank")));
             case CUT_OFF -> {
                 cutOff = new CutOff(account(), pastNs(), random.nextBoolean(), random.nextInt(3) == 0);
@@ -246,7 +253,10 @@ final class EveryKindJournal {
                         ++sequence,
                         pick(STOCKS),
                         random.nextLong(1, 99) * ONE / 100,
-                        nowNs - random.nextLong(-2, 60) * DAY_NS, false, sequence % 4 != 0, sequence % 3 == 0 ? 0 : nowNs + 2 * DAY_NS);
+                        nowNs - random.nextLong(-2, 60) * DAY_NS,
+                        false,
+                        sequence % 4 != 0,
+                        sequence % 3 == 0 ? 0 : nowNs + 2 * DAY_NS);
             case EXECUTION -> execution();
             case EXECUTION_ALIAS ->
                 new ExecutionAlias(amending(), recentExecution().execId());
@@ -257,7 +267,9 @@ final class EveryKindJournal {
             case EXPIRY -> {
                 String option = option();
                 long price = price(option);
- yield sequence % 3 == 0 ? new Expiry(option, 0) : new Expiry(option, price).fixedAt(100 * ONE + (option.charAt(12) == 'C' ? price : -price));
+                yield sequence % 3 == 0
+                        ? new Expiry(option, 0)
+                        : new Expiry(option, price).fixedAt(100 * ONE + (option.charAt(12) == 'C' ? price : -price));
             }
             case FILL -> fill();
             case FILL_BUST -> new FillBust("fixes", ++sequence, recentFill());

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Inputs.account;
@@ -22,13 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Alias;
@@ -442,8 +441,6 @@ class MayBeStatedTest {
         assertThat(causes("A")).isEmpty();
     }
 
-
-
     @Test
     void aStatementWithNoBreaksVoidsTheComparisonOfAnEarlierOne() {
         CutOff cutOff = new CutOff("A", 30 * HOUR, true);
@@ -526,7 +523,6 @@ class MayBeStatedTest {
 
         assertThat(causes("A")).containsExactly(DIVIDEND_TWICE);
     }
-
 
     @Test
     @Tag(BY_AMOUNT)

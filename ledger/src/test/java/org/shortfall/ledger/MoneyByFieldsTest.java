@@ -1,31 +1,5 @@
 package org.shortfall.ledger;
 
-import java.util.ArrayList;
-import org.shortfall.model.CutOff;
-import org.shortfall.protocol.Activation;
-import org.shortfall.model.Times;
-import java.math.BigDecimal;
-import org.shortfall.model.StatementAdjustment.OfCash;
-import org.shortfall.model.FillBust;
-import java.util.stream.LongStream;
-import org.shortfall.model.Dividend;
-import org.shortfall.model.Version;
-import org.shortfall.model.Input;
-import org.shortfall.model.Fill;
-import org.shortfall.model.StatementAdjustment;
-import org.shortfall.model.Split;
-import org.shortfall.model.Reason;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.shortfall.model.OpeningPosition;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.shortfall.model.Dismissal;
-import org.shortfall.model.CashMovement;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.shortfall.model.Kind;
-import org.shortfall.model.Instrument;
-import org.shortfall.protocol.service.Inventory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.currency;
@@ -41,7 +15,33 @@ import static org.shortfall.model.Reason.Cause.NO_PURPOSE;
 import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
+import org.shortfall.model.Times;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.service.Inventory;
 
 /**
  * Cash is known by its purpose, and a dividend by its pay date and type. A opens at hour 1 with 1,000 and 100 X, which go ex a
@@ -73,8 +73,10 @@ class MoneyByFieldsTest {
         "100, USD, 100, DEPOSIT, false",
         "100, USD, 100, INTEREST, false"
     })
-    void cashWithNoPurposeFlagsWhateverItsAmountAndWhicheverComesFirst(long amount, String currency, long hour, Purpose purpose, boolean flagged) {
-        List<Input> inputs = List.of(DIVIDEND, new CashMovement("bank", 1, "A", BigDecimal.valueOf(amount), currency, hour * HOUR, purpose));
+    void cashWithNoPurposeFlagsWhateverItsAmountAndWhicheverComesFirst(
+            long amount, String currency, long hour, Purpose purpose, boolean flagged) {
+        List<Input> inputs = List.of(
+                DIVIDEND, new CashMovement("bank", 1, "A", BigDecimal.valueOf(amount), currency, hour * HOUR, purpose));
         for (List<Input> order : List.of(inputs, inputs.reversed())) {
             sendAll(order);
 
@@ -110,7 +112,8 @@ class MoneyByFieldsTest {
     @Test
     void aDismissalEndsItForGood() {
         sendAll(List.of(DIVIDEND, cash(1, 5100, null)));
-        assertThat(desk.send(new Dismissal("A", position(), "ann", "it is a wire"))).isEqualTo(SAVED);
+        assertThat(desk.send(new Dismissal("A", position(), "ann", "it is a wire")))
+                .isEqualTo(SAVED);
         desk.send(new Fill("s", 1, "A", "", "X", 10, 60 * ONE, 5 * HOUR));
 
         assertThat(causes()).isEmpty();
@@ -178,7 +181,10 @@ class MoneyByFieldsTest {
 
     @Test
     void aDividendThatWasTakenBackHasNoPayDateToWaitFor() {
-        sendAll(List.of(BARE, new Dividend("d", 2, "X", -ONE, 20 * HOUR), new Dividend("d", 3, "X", 2 * ONE, 20 * HOUR).payableAt(100 * HOUR)));
+        sendAll(List.of(
+                BARE,
+                new Dividend("d", 2, "X", -ONE, 20 * HOUR),
+                new Dividend("d", 3, "X", 2 * ONE, 20 * HOUR).payableAt(100 * HOUR)));
 
         assertThat(inventory(50).accounts().getFirst().dividends()).isEmpty();
         assertThat(statedCash(50)).isEqualByComparingTo("1000");
@@ -223,7 +229,9 @@ class MoneyByFieldsTest {
     void anotherPayDateIsAConflictAndNoneIsADuplicate() {
         desk.send(DIVIDEND);
 
-        assertThat(desk.rig.apply(BARE, DIVIDEND.payableAt(104 * HOUR), DIVIDEND.payableAt(200 * HOUR)).outcomes())
+        assertThat(desk.rig
+                        .apply(BARE, DIVIDEND.payableAt(104 * HOUR), DIVIDEND.payableAt(200 * HOUR))
+                        .outcomes())
                 .containsExactly(DUPLICATE, DUPLICATE, CONFLICT);
     }
 
@@ -231,7 +239,10 @@ class MoneyByFieldsTest {
     void dismissedCopiesFlagNoDividend() {
         desk.send(DIVIDEND);
         reconcile(50, 0);
-        List.of(cash(1, 100, Purpose.DEPOSIT), cash(2, -100, null), FILL,
+        List.of(
+                        cash(1, 100, Purpose.DEPOSIT),
+                        cash(2, -100, null),
+                        FILL,
                         new Fill("s", 2, "A", "", "Y", -10, 61 * ONE, 26 * HOUR),
                         new Fill("s", 3, "A", "", "X", 10, 60 * ONE, 5 * HOUR))
                 .forEach(this::dismiss);
@@ -241,7 +252,8 @@ class MoneyByFieldsTest {
 
     @ParameterizedTest
     @CsvSource({"true, 50, true", "false, 50, true", "true, 100, false", "false, 100, false"})
-    void dismissedTradesAroundAnExTimeAreOwedItsDividendUntilThePayDate(boolean isDividendFirst, long hour, boolean flagged) {
+    void dismissedTradesAroundAnExTimeAreOwedItsDividendUntilThePayDate(
+            boolean isDividendFirst, long hour, boolean flagged) {
         if (isDividendFirst) {
             desk.send(OF_Y);
         }
@@ -259,16 +271,18 @@ class MoneyByFieldsTest {
     @ParameterizedTest
     @CsvSource({"regular, false", "copy, false", "reversal, false", "special, true"})
     void aDividendWithNoTypeFlagsTheOptionsUntilItIsKnownToBeRegular(String news, boolean flagged) {
-        desk.rig.apply(Instrument.option("C", Kind.CALL, ONE, "X", 70 * ONE), new OpeningPosition("A", "", "C", 1), BARE);
+        desk.rig.apply(
+                Instrument.option("C", Kind.CALL, ONE, "X", 70 * ONE), new OpeningPosition("A", "", "C", 1), BARE);
         desk.restart();
         assertThat(causes()).containsExactly(UNADJUSTED_OPTION);
 
-        desk.send(switch (news) {
-            case "regular" -> BARE.asRegular();
-            case "copy" -> new Dividend("vendor", 9, "X", ONE, 20 * HOUR).asRegular();
-            case "reversal" -> new Dividend("d", 2, "X", -ONE, 20 * HOUR);
-            default -> BARE.asSpecial();
-        });
+        desk.send(
+                switch (news) {
+                    case "regular" -> BARE.asRegular();
+                    case "copy" -> new Dividend("vendor", 9, "X", ONE, 20 * HOUR).asRegular();
+                    case "reversal" -> new Dividend("d", 2, "X", -ONE, 20 * HOUR);
+                    default -> BARE.asSpecial();
+                });
         assertThat(causes()).isEqualTo(flagged ? List.of(UNADJUSTED_OPTION) : List.of());
     }
 
@@ -291,13 +305,15 @@ class MoneyByFieldsTest {
     private void reconcile(long hour, long cashBreak) {
         desk.send(new CutOff("A", hour * HOUR, true));
         List<OfCash> lines = cashBreak == 0 ? List.of() : List.of(new OfCash("USD", BigDecimal.valueOf(cashBreak)));
-        assertThat(desk.send(new StatementAdjustment("A", hour * HOUR, position(), position(), 0, true, List.of(), lines, "ann", "why")))
+        assertThat(desk.send(new StatementAdjustment(
+                        "A", hour * HOUR, position(), position(), 0, true, List.of(), lines, "ann", "why")))
                 .isEqualTo(SAVED);
     }
 
     private void dismiss(Input late) {
         desk.send(late);
-        assertThat(desk.send(new Dismissal("A", position(), "ann", "the statement has it"))).isEqualTo(SAVED);
+        assertThat(desk.send(new Dismissal("A", position(), "ann", "the statement has it")))
+                .isEqualTo(SAVED);
     }
 
     private Inventory inventory(long hour) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
@@ -55,7 +54,7 @@ class OptionSettlementTest {
     @CsvSource({
         "130, '', 30, SAVED",
         "130, '', 32.5, REFUSED",
-"130, '', 30.01, REFUSED",
+        "130, '', 30.01, REFUSED",
         "130, '', 16, REFUSED",
         "130, '', 40, REFUSED",
         "90, '', 2, REFUSED",
@@ -85,7 +84,11 @@ class OptionSettlementTest {
         desk.tick("X", "118", CLOSE);
         desk.tick("X", "114", CLOSE + DAY);
 
-        assertThat(desk.send(new Expiry("C", price("25")).fixedAt(price("125")))).isEqualTo(REFUSED); assertThat(desk.send(new Expiry("C", price("10")).fixedAt(price("110")))).isEqualTo(SAVED); }
+        assertThat(desk.send(new Expiry("C", price("25")).fixedAt(price("125"))))
+                .isEqualTo(REFUSED);
+        assertThat(desk.send(new Expiry("C", price("10")).fixedAt(price("110"))))
+                .isEqualTo(SAVED);
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -106,7 +109,8 @@ class OptionSettlementTest {
         Desk desk = desk(kind, mark, "");
         Expiry expiry = new Expiry("C", price(price));
 
-        assertThat(desk.send(fixing == null ? expiry : expiry.fixedAt(price(fixing)))).isEqualTo(outcome);
+        assertThat(desk.send(fixing == null ? expiry : expiry.fixedAt(price(fixing))))
+                .isEqualTo(outcome);
         assertThat(doubts(desk, "A").isEmpty()).isEqualTo(outcome == SAVED);
     }
 

@@ -1,24 +1,25 @@
 package org.shortfall.ledger;
 
-import org.shortfall.protocol.Activation;
-import org.shortfall.model.Times;
-import org.shortfall.model.InstrumentChange;
-import org.shortfall.model.Version;
-import org.shortfall.model.Outcome;
-import org.shortfall.model.RiskTerms;
-import org.shortfall.model.Expiry;
-import org.shortfall.model.Quantity;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.shortfall.model.OpeningPosition;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.shortfall.model.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.currency;
 import static org.shortfall.ledger.Rows.terms;
 import static org.shortfall.model.Decimals.ONE;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.Times;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** A holds a future whose expiry date is day 10. */
 class TimesOfExpiryTest {

@@ -21,7 +21,8 @@ public record Dividend(
         long amount,
         long exTimeNs,
         @Added boolean special,
-        @Added(since = Version.V6, dispensable = true) boolean regular, @Added(since = Version.V6) long payTimeNs)
+        @Added(since = Version.V6, dispensable = true) boolean regular,
+        @Added(since = Version.V6) long payTimeNs)
         implements Input.ForEveryShard {
     private static final long LONGEST_WAIT_NS = Duration.ofDays(366).toNanos();
 
@@ -74,8 +75,7 @@ public record Dividend(
         Dividend typed = special || copy.special ? asSpecial() : copy.regular ? asRegular() : this;
         return payTimeNs != 0 || copy.payTimeNs == 0
                 ? typed
-                : typed.payableAt(Math.clamp(
-                        copy.payTimeNs, exTimeNs - Times.NS_PER_DAY, exTimeNs + LONGEST_WAIT_NS));
+                : typed.payableAt(Math.clamp(copy.payTimeNs, exTimeNs - Times.NS_PER_DAY, exTimeNs + LONGEST_WAIT_NS));
     }
 
     public NumberedId id() {

@@ -11,7 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param underlyingPrice for an option, the underlying's fixing, from which its price must follow exactly. It may be null
  *     if the underlying's closing mark is the fixing, which an index's never is
  */
-public record Expiry(String instrument, long price, @Added boolean lapsesInTheMoney, @Added(since = Version.V6, dispensable = true) @Nullable Long underlyingPrice) implements Input.ForEveryShard {
+public record Expiry(
+        String instrument,
+        long price,
+        @Added boolean lapsesInTheMoney,
+
+        @Added(since = Version.V6, dispensable = true) @Nullable
+        Long underlyingPrice)
+        implements Input.ForEveryShard {
     public Expiry {
         Limits.name("instrument", instrument);
         Limits.price("price", price);

@@ -229,7 +229,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
             return this == FORGOTTEN_IN_DOUBT
                     || this == DIVIDEND_TWICE
                     || this == DIVIDEND_ON_STATED_SHARES
-                    || this == DIVIDEND_IN_BREAK || this == NO_PURPOSE || this == NO_PAY_DATE
+                    || this == DIVIDEND_IN_BREAK
+                    || this == NO_PURPOSE
+                    || this == NO_PAY_DATE
                     || this == UNCLEAR_ORDER
                     || this == DIVIDEND_ON_OLD_SHARES;
         }

@@ -362,7 +362,9 @@ final class QualifiedRow implements Fields {
     @Override
     public long timeNsOrNoon(String column) {
         Written cell = row.dates().withoutIdleMidnight(row.dates().read(column, row.cell(column)));
-        return cell.time() == null ? Times.noonNs(cell.day(), row.dates().zoneOfDay(cell)) : row.dates().timeNs(cell);
+        return cell.time() == null
+                ? Times.noonNs(cell.day(), row.dates().zoneOfDay(cell))
+                : row.dates().timeNs(cell);
     }
 
     private @Nullable Kind kindTraded() {

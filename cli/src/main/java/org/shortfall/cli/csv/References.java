@@ -199,8 +199,9 @@ final class References {
         String name = dividend.instrument();
         Validator.dividend(name, require(name).kind());
         if (!dividend.statesType() && dividend.amount() > 0 && underlyings.contains(name)) {
-            throw new InvalidInputException(name
-                    + " has options, which a special dividend adjusts: add the column type, or give --set type=regular");
+            throw new InvalidInputException(
+                    name
+                            + " has options, which a special dividend adjusts: add the column type, or give --set type=regular");
         }
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.harness.workload;
 
-import java.util.Objects;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -54,7 +54,7 @@ public final class TermsDay {
 
     private final Set<String> mayBeInTheMoney = new HashSet<>();
     private final long[] settlementsCents;
- private final Map<Integer, Long> fixingsCents = new HashMap<>();
+    private final Map<Integer, Long> fixingsCents = new HashMap<>();
 
     /** A day on which nothing changes. */
     TermsDay(Workload workload) {
@@ -89,7 +89,8 @@ public final class TermsDay {
         expiring.stream().forEach(option -> {
             Instrument terms = instruments.definition(option);
             fixingsCents.put(option, prices.cents(instruments.underlying(option), eventNs));
- long aboveStrike = prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
+            long aboveStrike =
+                    prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
             settlementsCents[option] = Math.max(0, terms.kind() == Kind.CALL ? aboveStrike : -aboveStrike);
             LongSummaryStatistics range =
                     ranges.computeIfAbsent(instruments.underlying(option), stock -> rangeOf(prices, stock, endNs));
@@ -157,8 +158,9 @@ public final class TermsDay {
         Stream<Input> symbols = renamed.stream()
                 .mapToObj(stock -> new SymbolChange(instruments.name(stock), instruments.name(stock) + ".NEW"));
         Stream<Input> expiries = expiring.stream()
-                .mapToObj(option ->
-                        new Expiry(instruments.name(option), settlementCents(option) * WorkloadInstruments.CENT).fixedAt(Objects.requireNonNull(fixingsCents.get(option)) * WorkloadInstruments.CENT));
+                .mapToObj(option -> new Expiry(
+                                instruments.name(option), settlementCents(option) * WorkloadInstruments.CENT)
+                        .fixedAt(Objects.requireNonNull(fixingsCents.get(option)) * WorkloadInstruments.CENT));
         return Stream.of(rates, multipliers, symbols, expiries)
                 .flatMap(inputs -> inputs)
                 .toList();

@@ -18,7 +18,8 @@ import org.shortfall.model.Multiplier;
 public record PaidDividends(
         DividendTotals totals,
         Multiplier multiplier,
-        @Nullable SplitHistory splits, long keptNs) {
+        @Nullable SplitHistory splits,
+        long keptNs) {
     /** What a lot receives if it is held from this time on. Its quantity is in the shares of that time. */
     public BigDecimal onLot(BigDecimal quantity, long sinceNs) {
         List<BigDecimal> byEra = new ArrayList<>(List.of(quantity));

@@ -1,14 +1,14 @@
 package org.shortfall.ledger.actions;
 
-import java.util.Comparator;
 import java.math.BigDecimal;
-import java.util.TreeMap;
-import org.shortfall.model.Dividend;
 import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Accrual;
-import java.util.Map;
-import java.util.List;
+import org.shortfall.model.Dividend;
 
 /**
  * When the dividends that have gone ex reach a custodian's statements. A statement includes one exactly when its cut-off is
@@ -84,7 +84,8 @@ public final class PayDates {
                 : others.stream()
                         .filter(other -> other.amount() > 0 && other.exTimeNs() == row.exTimeNs())
                         .min(Comparator.comparing((Dividend other) -> other.amount() != -row.amount())
-                                .thenComparingLong(other -> row.payTimeNs() == UNKNOWN ? 0 : Math.abs(other.payTimeNs() - row.payTimeNs())))
+                                .thenComparingLong(other ->
+                                        row.payTimeNs() == UNKNOWN ? 0 : Math.abs(other.payTimeNs() - row.payTimeNs())))
                         .orElse(row)
                         .payTimeNs();
     }

@@ -1,17 +1,17 @@
 package org.shortfall.ledger.effects;
 
-import java.util.Comparator;
-import java.util.function.Predicate;
-import org.shortfall.ledger.actions.PayDates;
-import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -181,7 +181,12 @@ public sealed interface AccountEffect extends Effect {
      * @param chosen the dividends to consider
      * @param amended those that a bust or correction has changed, which a bank may have paid though none is owed now
      */
-    record CashWithNoPurpose(List<UnlabelledCash> movements, PayDates payDates, Predicate<Accrual> chosen, List<Accrual> amended, long position)
+    record CashWithNoPurpose(
+            List<UnlabelledCash> movements,
+            PayDates payDates,
+            Predicate<Accrual> chosen,
+            List<Accrual> amended,
+            long position)
             implements AccountEffect {
         /** An account's further movements share one doubt. */
         private static final int MOST_NAMED = 256;
@@ -196,7 +201,11 @@ public sealed interface AccountEffect extends Effect {
             for (UnlabelledCash cash : movements) {
                 owed.stream()
                         .filter(dividend -> payDates.mayBeCreditedAt(dividend, cash.timeNs())
-                                && target.market().listing(dividend.instrument()).terms().currency() == cash.currency())
+                                && target.market()
+                                                .listing(dividend.instrument())
+                                                .terms()
+                                                .currency()
+                                        == cash.currency())
                         .findFirst()
                         .ifPresent(dividend -> raise(target, account, cash, dividend));
             }
@@ -204,13 +213,16 @@ public sealed interface AccountEffect extends Effect {
 
         private void raise(Book target, int account, UnlabelledCash cash, Accrual dividend) {
             UnlabelledCash named = target.noted().of(account).size() < MOST_NAMED ? cash : cash.unnamed();
-            target.noted().raise(account, new NotedDoubt(
-                    Reason.Cause.NO_PURPOSE,
-                    dividend.instrument(),
-                    payDates.payerOf(dividend),
-                    dividend.exTimeNs(),
-                    named.isNamed() ? named.position() : position,
-                    named.name()));
+            target.noted()
+                    .raise(
+                            account,
+                            new NotedDoubt(
+                                    Reason.Cause.NO_PURPOSE,
+                                    dividend.instrument(),
+                                    payDates.payerOf(dividend),
+                                    dividend.exTimeNs(),
+                                    named.isNamed() ? named.position() : position,
+                                    named.name()));
         }
     }
 
@@ -218,7 +230,11 @@ public sealed interface AccountEffect extends Effect {
     record PurposeStated(String name) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
-            target.noted().end(account, doubt -> doubt.cause() == Reason.Cause.NO_PURPOSE && doubt.input().equals(name));
+            target.noted()
+                    .end(
+                            account,
+                            doubt -> doubt.cause() == Reason.Cause.NO_PURPOSE
+                                    && doubt.input().equals(name));
         }
     }
 
@@ -242,8 +258,10 @@ public sealed interface AccountEffect extends Effect {
         }
 
         private boolean outlasts(NotedDoubt doubt, Book target, int account) {
-            return payDates.mayBeUnpaidAt(doubt.accrual(), cutOffNs) && switch (doubt.cause()) { case UNCLEAR_ORDER -> false;
- case NO_PAY_DATE -> payDates.isUnknownAt(doubt.accrual(), cutOffNs);
+            return payDates.mayBeUnpaidAt(doubt.accrual(), cutOffNs)
+                    && switch (doubt.cause()) {
+                        case UNCLEAR_ORDER -> false;
+                        case NO_PAY_DATE -> payDates.isUnknownAt(doubt.accrual(), cutOffNs);
                         // The account may lack these, and so may any statement until their pay dates.
                         case DIVIDEND_ON_STATED_SHARES, DIVIDEND_IN_BREAK, NO_PURPOSE -> true;
                         default -> target.history().accruals(account).containsKey(doubt.accrual());

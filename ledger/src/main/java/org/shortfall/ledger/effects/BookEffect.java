@@ -302,8 +302,9 @@ public sealed interface BookEffect extends Effect {
 
         public enum Lack implements Finding {
             HAS_IT,
-/** It has the cash, and must still note what the dividend paid it. */
-STATED, LACKED,
+            /** It has the cash, and must still note what the dividend paid it. */
+            STATED,
+            LACKED,
             UNKNOWN
         }
 
@@ -344,7 +345,11 @@ STATED, LACKED,
                 if (found instanceof AsBreak(long position)) {
                     book.history().take(account, new TakenBreak(position, currency, doubt.accrual()));
                 } else if (found != Lack.HAS_IT) {
-                    if (found != Lack.STATED) { book.addCash(account, currency, amount); } book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount, terms.keptNs());
+                    if (found != Lack.STATED) {
+                        book.addCash(account, currency, amount);
+                    }
+                    book.history()
+                            .accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount, terms.keptNs());
                 }
             });
         }

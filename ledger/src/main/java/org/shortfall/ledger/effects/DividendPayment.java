@@ -27,7 +27,8 @@ public record DividendPayment(
                 BigDecimal amount = terms.worth(dividend, reversed ? quantity.negate() : quantity, sinceNs);
                 total = total.add(amount);
                 if (accrues) {
-                    book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount, terms.keptNs());
+                    book.history()
+                            .accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount, terms.keptNs());
                 }
             }
         }

@@ -1,24 +1,24 @@
 package org.shortfall.ledger.legacy;
 
-import java.util.Objects;
 import java.math.BigDecimal;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
-import org.shortfall.ledger.snapshot.ByAccount;
-import org.shortfall.model.Accrual;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import org.shortfall.model.StatementAdjustment;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
-import org.shortfall.model.StatementAdjustment.OfCash;
-import java.util.List;
-import org.shortfall.model.Reason;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.state.Sections;
-import org.shortfall.ledger.effects.AccountEffect;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Finding;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
+import org.shortfall.ledger.snapshot.ByAccount;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Reason;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
 
 /** Up to version 5: tells from the sizes of an account's cash breaks whether its statements included a dividend. */
 public record BreaksAsDividends(Sections state) {
@@ -73,7 +73,9 @@ public record BreaksAsDividends(Sections state) {
                     .filter(earlier ->
                             earlier.cutOffNs() == shown.checkedNs() && earlier.isLike(currency, line.change()))
                     .toList();
-            alike.forEach(earlier -> state.statedActions.effects().toAccount(account, new AccountEffect.BreakExplained(earlier.position())));
+            alike.forEach(earlier -> state.statedActions
+                    .effects()
+                    .toAccount(account, new AccountEffect.BreakExplained(earlier.position())));
             List<Accrual> included = paid.stream()
                     .filter(accrual -> state.instruments.isListed(accrual.instrument())
                             && state.instruments

@@ -1,11 +1,9 @@
 package org.shortfall.ledger.legacy;
 
-import org.shortfall.ledger.backoffice.statements.DatedPostings;
-import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
@@ -15,7 +13,6 @@ import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
-import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Reason;
 
 /**
@@ -28,7 +25,6 @@ public record PossiblePayments(Sections state, Effects effects) {
 
     /** Those are sought among so many postings, as most of a busy account's are fees. */
     private static final int MOST_SEARCHED = 1024;
-
 
     /** Follows each cash movement. */
     public void moved(Paid cash) {

@@ -153,7 +153,9 @@ public final class AccountCodec {
             putBytes(doubt.name().getBytes(StandardCharsets.UTF_8));
             put(doubt.timeNs());
             put(doubt.position());
- if (NotedDoubt.namesAnInput(doubt.cause())) { putBytes(doubt.input().getBytes(StandardCharsets.UTF_8)); }
+            if (NotedDoubt.namesAnInput(doubt.cause())) {
+                putBytes(doubt.input().getBytes(StandardCharsets.UTF_8));
+            }
         }
     }
 
@@ -259,7 +261,13 @@ public final class AccountCodec {
         }
         for (long left = (flags & DOUBTS) == 0 ? 0 : get(in); left > 0; left--) {
             Reason.Cause cause = Reason.Cause.named(getText(in));
- account.provenance.raise( new NotedDoubt(cause, (int) get(in), getText(in), get(in), get(in), NotedDoubt.namesAnInput(cause) ? getText(in) : ""));
+            account.provenance.raise(new NotedDoubt(
+                    cause,
+                    (int) get(in),
+                    getText(in),
+                    get(in),
+                    get(in),
+                    NotedDoubt.namesAnInput(cause) ? getText(in) : ""));
         }
         readLots(in, account.lots, fractions);
         for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {

@@ -24,7 +24,9 @@ public record NotedDoubt(Reason.Cause cause, int instrument, String name, long t
     }
 
     public Reason reason() {
-        return Reason.of(cause).withInstrument(name).withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
+        return Reason.of(cause)
+                .withInstrument(name)
+                .withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
     }
 
     public Accrual accrual() {

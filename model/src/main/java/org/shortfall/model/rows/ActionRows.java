@@ -67,7 +67,10 @@ final class ActionRows {
                 row.whole("sequence"),
                 row.name("instrument"),
                 row.price("amount"),
-                row.timeNsOrNow("ex_time"), isSpecial, row.has("type") && !isSpecial, row.has("pay_date") ? row.timeNsOrNoon("pay_date") : 0);
+                row.timeNsOrNow("ex_time"),
+                isSpecial,
+                row.has("type") && !isSpecial,
+                row.has("pay_date") ? row.timeNsOrNoon("pay_date") : 0);
     }
 
     private static boolean isSpecial(String type) {

@@ -324,9 +324,11 @@ final class Author {
         }
         others.add(amount);
         int paidAt = dividend.time() + dividend.paidAfterDays() * When.DAY;
- happen(then -> then.dividend(stock.id, amount, paidAt));
+        happen(then -> then.dividend(stock.id, amount, paidAt));
         Row row = numbered("dividends", "actions").with("instrument", stock.name, "amount", amount, "ex_time", time());
-        announce("dividend", row.with("type", dividend.isSpecial() ? "special" : "regular", "pay_date", When.instant(paidAt)));
+        announce(
+                "dividend",
+                row.with("type", dividend.isSpecial() ? "special" : "regular", "pay_date", When.instant(paidAt)));
         boolean adjusts = dividend.isSpecial() || dividend.thousandthsOfMark() > 50;
         for (Instrument option : adjusts ? model.optionsOn(stock.id) : List.<Instrument>of()) {
             BigDecimal cut = amount.multiply(option.deliverable).divide(option.multiplier, 2, HALF_UP);
@@ -351,7 +353,8 @@ final class Author {
         Instrument stock = model.instrument(event.stock());
         BigDecimal amount = cents(Model.share("0.03", stock.mark));
         if (!stock.gone && paid.values().stream().noneMatch(others -> hasNear(others, amount))) {
-            Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time()).with("type", "regular", "pay_date", When.instant(now + When.DAY));
+            Row row = Row.of("dividends", "source", "actions", "instrument", stock.name, "ex_time", time())
+                    .with("type", "regular", "pay_date", When.instant(now + When.DAY));
             send("false-dividend", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount));
             send("reversal", Way.ANNOUNCE, null, row.with("sequence", ++sequence, "amount", amount.negate()));
         }
@@ -379,7 +382,6 @@ final class Author {
         Row row = Row.of("symbol-changes", "instrument", from, "new_symbol", to);
         send(part, Way.LOAD, null, row.with("effective", week.has(Week.Trait.DATED_SYMBOL_CHANGES) ? time() : null));
     }
-
 
     /** So it is with a trade that has the figures of another which is amended. */
     boolean isJustAnAmendedTrade(Call call) {
@@ -474,7 +476,8 @@ final class Author {
                 "expiry of " + instrument.id,
                 Way.LOAD,
                 null,
-                Row.of("expiries", "instrument", instrument.name, "price", price).with("underlying_price", instrument.isOption() ? instrument.underlying.mark : null));
+                Row.of("expiries", "instrument", instrument.name, "price", price)
+                        .with("underlying_price", instrument.isOption() ? instrument.underlying.mark : null));
     }
 
     private void happen(Consumer<Model> step) {

@@ -170,7 +170,6 @@ final class RandomWeeks {
                     && call.isTradeOrCash()
                     && isStatedAfter(call)
                     && chance(0.05)
-                    
                     && !author.isJustAnAmendedTrade(call)) {
                 arrivals.put(call.key(), List.of());
                 continue;

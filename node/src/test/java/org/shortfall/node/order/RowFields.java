@@ -58,10 +58,12 @@ record RowFields(Row row, long nowNs) implements Fields {
     }
 
     @Override
- public long timeNsOrNoon(String column) { return timeNsOrNow(column); }
+    public long timeNsOrNoon(String column) {
+        return timeNsOrNow(column);
+    }
 
- @Override
- public long timeNsOrNow(String column) {
+    @Override
+    public long timeNsOrNow(String column) {
         return has(column) ? Times.toNs(Instant.parse(name(column))) : nowNs;
     }
 }

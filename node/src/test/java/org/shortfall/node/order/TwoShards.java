@@ -129,7 +129,8 @@ final class TwoShards {
 
     /** As {@code export} gives them once every dividend is payable, with what the futures cost taken out of cash again. */
     Figures figures(String account) {
-        Inventory inventory = shardOf(account).inventory(new Query.Holdings(List.of(account), When.ns(When.END + 60 * When.DAY)));
+        Inventory inventory =
+                shardOf(account).inventory(new Query.Holdings(List.of(account), When.ns(When.END + 60 * When.DAY)));
         AccountStatement statement = inventory.open(inventory.accounts().getFirst());
         Map<String, BigDecimal> positions = new TreeMap<>();
         Map<String, BigDecimal> cash = new TreeMap<>(statement.cash());

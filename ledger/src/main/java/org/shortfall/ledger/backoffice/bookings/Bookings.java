@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.shortfall.model.Outcome;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,7 @@ import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
@@ -180,10 +180,15 @@ public final class Bookings {
         IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, stated);
         if (seen != IdentityMatch.NEW) {
             Verdict verdict = repeats.of(seen, cash.id(), fingerprint, cash);
- if (verdict.outcome() == Outcome.DUPLICATE) { payments.repeated(account, cash); }
- return verdict; }
- Verdict refusal = payments.refusal(account, cash);
- if (refusal != null) { return refusal; }
+            if (verdict.outcome() == Outcome.DUPLICATE) {
+                payments.repeated(account, cash);
+            }
+            return verdict;
+        }
+        Verdict refusal = payments.refusal(account, cash);
+        if (refusal != null) {
+            return refusal;
+        }
         if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
             return instruments.notACurrency(currency);
         }
@@ -192,7 +197,8 @@ public final class Bookings {
         }
         identities.save(source, cash.sequence(), fingerprint, stated.toSaveNs(), account);
         payments.saved(account, cash, timeOf(cash));
- place(progress.position(), cash); return Verdict.SAVED;
+        place(progress.position(), cash);
+        return Verdict.SAVED;
     }
 
     /** Undoes a trade that was placed: takes it out of suspense, or books its opposite at the trade's own time. */

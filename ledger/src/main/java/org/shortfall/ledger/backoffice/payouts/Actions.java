@@ -71,7 +71,8 @@ public final class Actions {
                 terms.multiplier(),
                 expiry.price(),
                 (expiry.lapsesInTheMoney() && state.propagation.isTaking())
-                        || new Fixings(state, id).isExercised(expiry.price(), expiry.underlyingPrice()) || state.prices.lapses.isDoubtful(id, expiry.price()));
+                        || new Fixings(state, id).isExercised(expiry.price(), expiry.underlyingPrice())
+                        || state.prices.lapses.isDoubtful(id, expiry.price()));
         adjustments.set(id, adjustment.settledAt(settlement));
         if (settlement.awaitsDeliveries()) {
             state.prices.lapses.raise(id);
@@ -86,7 +87,6 @@ public final class Actions {
         state.expired.settled(id);
         return Verdict.SAVED;
     }
-
 
     public Verdict override(PriceOverride override) {
         int id = overridden(override);

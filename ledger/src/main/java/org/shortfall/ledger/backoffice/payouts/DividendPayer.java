@@ -1,9 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.ledger.backoffice.statements.StatedShares;
-import org.shortfall.ledger.legacy.BreaksAsDividends;
-import org.shortfall.ledger.backoffice.splits.OwedTerms;
-import org.shortfall.ledger.actions.PayDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,10 +13,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.prices.Ticks;
+import org.shortfall.ledger.backoffice.splits.OwedTerms;
+import org.shortfall.ledger.backoffice.statements.StatedShares;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -30,6 +29,7 @@ import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.DividendPayment;
 import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.legacy.BreaksAsDividends;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
@@ -106,14 +106,19 @@ public final class DividendPayer {
             Dividend first = earlier.dividend();
             boolean same = state.names.instruments().survivor(earlier.instrument()) == id
                     && first.amount() == dividend.amount()
-                    && first.exTimeNs() == dividend.exTimeNs() && (first.payTimeNs() == 0 || dividend.payTimeNs() == 0 || Dividends.areOfOneDay(first.payTimeNs(), dividend.payTimeNs()));
+                    && first.exTimeNs() == dividend.exTimeNs()
+                    && (first.payTimeNs() == 0
+                            || dividend.payTimeNs() == 0
+                            || Dividends.areOfOneDay(first.payTimeNs(), dividend.payTimeNs()));
             if (!same) {
                 return Verdict.CONFLICT;
             }
             return complete(earlier, dividend) ? Verdict.SAVED : Verdict.DUPLICATE;
         }
-        if ((dividend.statesType() || dividend.payTimeNs() != 0) && !state.propagation.isTaking() && hasTwin(dividend, id)) {
-// It is refused as a copy, but its type or its pay date may be news.
+        if ((dividend.statesType() || dividend.payTimeNs() != 0)
+                && !state.propagation.isTaking()
+                && hasTwin(dividend, id)) {
+            // It is refused as a copy, but its type or its pay date may be news.
 
             dividends
                     .near(id, dividend.exTimeNs(), TWINS_APART_NS)
@@ -121,13 +126,16 @@ public final class DividendPayer {
                     .min(Comparator.comparingLong(other -> Math.abs(other.amount() - dividend.amount())))
                     .map(twin -> dividends.find(twin.id()))
                     .ifPresent(twin -> {
-                        if (complete(twin, dividend)) { completed.add(twin.dividend().completedBy(dividend)); }
+                        if (complete(twin, dividend)) {
+                            completed.add(twin.dividend().completedBy(dividend));
+                        }
                     });
         }
         String tooLate = ofLateness(dividend, id);
         if (tooLate != null) {
             return Verdict.refused(Objects.requireNonNullElse(
-                    ofRepeat(dividend, id), tooLate + ", so book its dividend as cash movements with the purpose transfer"));
+                    ofRepeat(dividend, id),
+                    tooLate + ", so book its dividend as cash movements with the purpose transfer"));
         }
         String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
         if (refusal != null) {
@@ -139,15 +147,24 @@ public final class DividendPayer {
     }
 
     /** Adds the type and the pay time that only a copy states, and says whether either was news. */
-private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry.dividend().completedBy(copy); if (dividend.equals(entry.dividend()) || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
+    private boolean complete(Entry entry, Dividend copy) {
+        Dividend dividend = entry.dividend().completedBy(copy);
+        if (dividend.equals(entry.dividend()) || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
             return false;
         }
-        boolean isPaid = dividends.replace(entry, dividend); if (isPaid && dividend.special() && !entry.dividend().special()) { doubtOptions(entry); } else if (isPaid) { endDoubtOfType(entry); }
+        boolean isPaid = dividends.replace(entry, dividend);
+        if (isPaid && dividend.special() && !entry.dividend().special()) {
+            doubtOptions(entry);
+        } else if (isPaid) {
+            endDoubtOfType(entry);
+        }
         return true;
     }
 
     /** The dividends that the input in hand has completed, though it was refused. */
- public List<Dividend> takeCompleted() { List<Dividend> taken = List.copyOf(completed); completed.clear();
+    public List<Dividend> takeCompleted() {
+        List<Dividend> taken = List.copyOf(completed);
+        completed.clear();
         return taken;
     }
 
@@ -303,9 +320,11 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             state.statedActions.paid(entry.instrument(), entry.dividend());
             new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
- state.payments.wentEx(entry.instrument(), entry.dividend().exTimeNs());
- new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
- if (entry.dividend().amount() < 0) { endDoubtOfType(entry); }
+            state.payments.wentEx(entry.instrument(), entry.dividend().exTimeNs());
+            new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
+            if (entry.dividend().amount() < 0) {
+                endDoubtOfType(entry);
+            }
         }
     }
 
@@ -317,7 +336,8 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
         int currency = state.instruments.get(entry.instrument()).terms().currency();
         boolean hasPayDates = state.versions.has(RuleChange.PAY_DATES);
         BookEffect.LackedDividend.Judge judge = hasPayDates
-                ? state.statedActions.judgeOf(dividend.exTimeNs(), PayDates.payTimeOf(dividend, dividends.paid(entry.instrument())))
+                ? state.statedActions.judgeOf(
+                        dividend.exTimeNs(), PayDates.payTimeOf(dividend, dividends.paid(entry.instrument())))
                 : new BreaksAsDividends(state).judgeOf(dividend.exTimeNs(), currency);
         if (judge == null) {
             return;
@@ -330,7 +350,10 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
                 dividends.valued(entry.instrument(), new DividendTotals(List.of(dividend))),
                 currency,
                 judge,
-                state.statedActions.doubt(hasPayDates ? Reason.Cause.NO_PAY_DATE : Reason.Cause.DIVIDEND_TWICE, entry.instrument(), dividend.exTimeNs()),
+                state.statedActions.doubt(
+                        hasPayDates ? Reason.Cause.NO_PAY_DATE : Reason.Cause.DIVIDEND_TWICE,
+                        entry.instrument(),
+                        dividend.exTimeNs()),
                 state.recentFills.since(dividend.exTimeNs(), paying)));
     }
 
@@ -353,7 +376,7 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
             if (isInAnyOrder()) {
                 doubtPriceAndOptions(entry);
                 state.payments.paid(stock, entry.dividend().exTimeNs());
- state.payments.wentEx(stock, entry.dividend().exTimeNs());
+                state.payments.wentEx(stock, entry.dividend().exTimeNs());
             }
         }
         if (lowersAgain) {
@@ -447,9 +470,12 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
                 : state.adjustments.marketMark(entry.instrument());
         boolean isLarge = Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
-        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) { doubtOptions(entry); } else if (lacksType(dividend) && state.versions.has(RuleChange.STATED_DIVIDEND_TYPES)) {
+        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
+            doubtOptions(entry);
+        } else if (lacksType(dividend) && state.versions.has(RuleChange.STATED_DIVIDEND_TYPES)) {
             state.unadjusted.doubtAllOn(entry.instrument(), dividend.exTimeNs(), OwedTerms.UNTYPED_DIVIDEND);
-        } }
+        }
+    }
 
     private static boolean lacksType(Dividend dividend) {
         return dividend.amount() > 0 && !dividend.statesType();
@@ -460,7 +486,8 @@ private boolean complete(Entry entry, Dividend copy) { Dividend dividend = entry
         int stock = entry.instrument();
         long exTimeNs = entry.dividend().exTimeNs();
         if (dividends.near(stock, exTimeNs, 0).noneMatch(other -> lacksType(other) && dividends.stands(stock, other))) {
-            state.instruments.optionsOn(state.names.instruments().survivor(stock))
+            state.instruments
+                    .optionsOn(state.names.instruments().survivor(stock))
                     .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
         }
     }

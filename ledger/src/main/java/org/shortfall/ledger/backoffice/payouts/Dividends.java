@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.Accrual;
-import org.shortfall.ledger.actions.PayDates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,11 +16,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.RuleChange;
@@ -135,7 +135,7 @@ public final class Dividends implements Section {
         }
         List<Dividend> all = paid(instrument);
         int first = state.versions.has(RuleChange.PAY_DATES) ? 0 : Math.max(0, all.size() - MOST_UNPAID);
- List<Dividend> owed = all.subList(first, all.size()).stream()
+        List<Dividend> owed = all.subList(first, all.size()).stream()
                 .filter(dividend -> dividend.exTimeNs() > timeNs)
                 .toList();
         return new AccountEffect.Accrued(
@@ -182,7 +182,7 @@ public final class Dividends implements Section {
         all.add(place, entry.dividend);
         totals.remove(entry.instrument);
         payers = null;
- paidChanged(entry);
+        paidChanged(entry);
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
 
@@ -225,7 +225,7 @@ public final class Dividends implements Section {
         (isPaid ? paid : toCome).add(entry);
         if (isPaid) {
             paid(old.instrument).replaceAll(each -> each.equals(old.dividend) ? dividend : each);
- paidChanged(entry);
+            paidChanged(entry);
         }
         return isPaid;
     }
@@ -278,7 +278,9 @@ public final class Dividends implements Section {
         return new PaidDividends(
                 amounts,
                 state.instruments.get(instrument).terms().multiplier(),
-                state.adjustments.of(instrument).splits(), keptNs()); }
+                state.adjustments.of(instrument).splits(),
+                keptNs());
+    }
 
     /** The name under which each instrument paid its latest. Any thread may read it. */
     public Map<Integer, String> payers() {

@@ -1,12 +1,12 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.ledger.actions.Adjustment;
-import org.shortfall.margin.rules.Rules;
-import org.shortfall.model.Kind;
-import org.shortfall.margin.rules.Terms;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Rules;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Kind;
 
 /**
  * Holds an option's settlement to exactly its intrinsic value. The underlying's fixing comes with the settlement, or else is its
@@ -20,7 +20,8 @@ record Fixings(Sections state, int option) {
     String objection(long price, @Nullable Long fixing) {
         Adjustment adjustment = state.adjustments.of(option);
         // Any other option that is settled at 0 has lapsed or been exercised, and Lapses tells which.
-        if ((price == 0 && underlyingKind() != Kind.INDEX) || (adjustment.override() != null && adjustment.mark(0) == price)) {
+        if ((price == 0 && underlyingKind() != Kind.INDEX)
+                || (adjustment.override() != null && adjustment.mark(0) == price)) {
             return null;
         }
         String name = state.names.instruments().name(option);
@@ -29,7 +30,12 @@ record Fixings(Sections state, int option) {
             return isValueAt(fixing, price)
                     ? null
                     : "%s can't be settled at %s, as an option ends at what it is in the money by, and that is %s with %s fixed at %s"
-                            .formatted(name, Decimals.format(price), Decimals.format(valueAt(fixing)), underlying, Decimals.format(fixing));
+                            .formatted(
+                                    name,
+                                    Decimals.format(price),
+                                    Decimals.format(valueAt(fixing)),
+                                    underlying,
+                                    Decimals.format(fixing));
         }
         MarksAtExpiry marks = new MarksAtExpiry(state);
         boolean isBorneOut = underlyingKind() == Kind.INDEX
@@ -43,18 +49,24 @@ record Fixings(Sections state, int option) {
 
     /** Whether a clearing house exercises the option at this fixing, though it is settled at 0. */
     boolean isExercised(long price, @Nullable Long fixing) {
-        return fixing != null && price == 0 && state.instruments.isOption(option) && underlyingKind() != Kind.INDEX && valueAt(fixing) >= CENT;
+        return fixing != null
+                && price == 0
+                && state.instruments.isOption(option)
+                && underlyingKind() != Kind.INDEX
+                && valueAt(fixing) >= CENT;
     }
 
     /** An adjusted contract on a stock is settled to the cent. */
     private boolean isValueAt(long fixing, long price) {
         long value = valueAt(fixing);
-        return price == value || (underlyingKind() == Kind.STOCK && price % CENT == 0 && Math.abs(price - value) <= CENT / 2);
+        return price == value
+                || (underlyingKind() == Kind.STOCK && price % CENT == 0 && Math.abs(price - value) <= CENT / 2);
     }
 
     private boolean isWellOutOfTheMoney(long mark) {
         long delivered = Rules.delivered(terms(), mark);
-        return mark != 0 && Rules.inTheMoney(terms(), delivered) < -Math.abs(delivered) / PayoutCheck.FIXING_ERRORS_IN_MARK;
+        return mark != 0
+                && Rules.inTheMoney(terms(), delivered) < -Math.abs(delivered) / PayoutCheck.FIXING_ERRORS_IN_MARK;
     }
 
     private long valueAt(long fixing) {

@@ -24,8 +24,11 @@ record PayoutCheck(Sections state) {
 
     /** Why the settlement price looks like a misprint, or null. */
     @Nullable
-    String ofSettlement(int id, long price, @Nullable Long fixing) { Terms terms = state.instruments.get(id).terms();
-        String inexact = terms.kind().isOption() && state.versions.has(RuleChange.SETTLED_AT_THE_FIXING) ? new Fixings(state, id).objection(price, fixing) : null;
+    String ofSettlement(int id, long price, @Nullable Long fixing) {
+        Terms terms = state.instruments.get(id).terms();
+        String inexact = terms.kind().isOption() && state.versions.has(RuleChange.SETTLED_AT_THE_FIXING)
+                ? new Fixings(state, id).objection(price, fixing)
+                : null;
         if (inexact != null) {
             return inexact;
         }

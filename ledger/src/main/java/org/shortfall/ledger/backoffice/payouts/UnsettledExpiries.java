@@ -1,22 +1,22 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
-import org.shortfall.margin.rules.Terms;
+import java.time.LocalDate;
 import java.util.Comparator;
-import java.util.TreeSet;
-import org.shortfall.model.RuleChange;
 import java.util.List;
 import java.util.NavigableSet;
-import org.shortfall.model.Times;
-import java.time.LocalDate;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.instruments.Definition;
 import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 
 /**
  * Doubts each option or future that has expired, by the journal's time, until it is settled. It expires at the time that it
@@ -30,7 +30,8 @@ public final class UnsettledExpiries {
 
     private record Due(long timeNs, int instrument) {}
 
-    private static final Comparator<Due> ORDER = Comparator.comparingLong(Due::timeNs).thenComparingInt(Due::instrument);
+    private static final Comparator<Due> ORDER =
+            Comparator.comparingLong(Due::timeNs).thenComparingInt(Due::instrument);
 
     private final Sections state;
 
@@ -39,11 +40,13 @@ public final class UnsettledExpiries {
 
     public UnsettledExpiries(Sections state) {
         this.state = state;
-        state.versions.onActivation(RuleChange.TIMES_OF_EXPIRY, () -> state.instruments.forEachListed(id -> {
-            if (earlyNs(id) != NEVER) {
-                review(id);
-            }
-        }));
+        state.versions.onActivation(
+                RuleChange.TIMES_OF_EXPIRY,
+                () -> state.instruments.forEachListed(id -> {
+                    if (earlyNs(id) != NEVER) {
+                        review(id);
+                    }
+                }));
     }
 
     /** The journal's time has moved on from {@code beforeNs}, or back if a wrong clock was corrected. */
@@ -91,7 +94,8 @@ public final class UnsettledExpiries {
         LocalDate expiry = definition.expiry();
         if (expiry != null && expiry.toEpochDay() < today()) {
             return Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry));
-        } else if (definition.terms().kind().isOption() && state.adjustments.isSettled(definition.terms().underlying())) {
+        } else if (definition.terms().kind().isOption()
+                && state.adjustments.isSettled(definition.terms().underlying())) {
             return Phrase.of(Wording.UNDERLYING_SETTLED);
         } else if (!isDueEarly) {
             return null;
@@ -114,7 +118,9 @@ public final class UnsettledExpiries {
         if (statedNs != null) {
             return statedNs;
         }
-        return expiry == null || definition.terms().currency() == Terms.USD || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
+        return expiry == null
+                        || definition.terms().currency() == Terms.USD
+                        || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
                 ? NEVER
                 : Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
     }

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.splits;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -75,7 +75,12 @@ public final class OwedTerms implements Section {
     void add(BitSet options, long actionNs, Phrase action) {
         options.stream().forEach(option -> {
             // A dividend that may yet prove regular must not replace another action of the same time.
- open(option).byActionNs.merge(actionNs, reason(option, action), (old, added) -> action.equals(UNTYPED_DIVIDEND) ? old : added);
+            open(option)
+                    .byActionNs
+                    .merge(
+                            actionNs,
+                            reason(option, action),
+                            (old, added) -> action.equals(UNTYPED_DIVIDEND) ? old : added);
             if (!state.adjustments.isSettled(option)) {
                 state.doubts.raiseOnInstrument(option, CAUSE, action);
             }
@@ -127,7 +132,8 @@ public final class OwedTerms implements Section {
                 state.gapsInTerms.add(option, actionsNs(option).first(), effectiveNs);
             }
             owed.byActionNs.remove(actionNs == null ? UNDATED : actionNs);
-            owed.byActionNs.remove(NO_ACTION); }
+            owed.byActionNs.remove(NO_ACTION);
+        }
         flagWhatIsLeft(option, owed);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.legacy.OldPayments;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.effects.Payment;
+import org.shortfall.ledger.legacy.OldPayments;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -202,7 +202,8 @@ public final class DatedPostings implements Section {
         return newestFirst(paymentsByAccount.get(posting.account())).anyMatch(each -> each == posting);
     }
 
-    private void summarize(Posting posting) { if (state.history.isKept() && !state.versions.has(RuleChange.CASH_KNOWN_BY_PURPOSE)) {
+    private void summarize(Posting posting) {
+        if (state.history.isKept() && !state.versions.has(RuleChange.CASH_KNOWN_BY_PURPOSE)) {
             paymentOf(posting).ifPresent(cash -> oldPayments.add(cash, presentNs()));
         }
     }

@@ -1,20 +1,20 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.model.CashMovement.Purpose;
-import org.shortfall.ledger.legacy.PossiblePayments;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
-import org.shortfall.model.RuleChange;
-import org.shortfall.model.CashMovement;
-import org.shortfall.model.Accrual;
-import org.shortfall.ledger.core.Verdict;
-import org.shortfall.ledger.effects.Effects;
-import org.shortfall.model.Reason;
-import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
-import org.shortfall.ledger.state.Sections;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
+import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.legacy.PossiblePayments;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CashMovement.Purpose;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 
 /** Keeps cash from paying a dividend that its account already has, by the rule of the version that is in effect. */
 public final class DividendPayments {
@@ -51,7 +51,12 @@ public final class DividendPayments {
         } else if (cash.purpose() == null) {
             unlabelled.add(account, cash, timeNs);
         } else {
-            state.doubts.end(account, Reason.Cause.REJECTED_REPORT, StoredReason.of(Reason.Cause.REJECTED_REPORT).withInput(cash.id()).input());
+            state.doubts.end(
+                    account,
+                    Reason.Cause.REJECTED_REPORT,
+                    StoredReason.of(Reason.Cause.REJECTED_REPORT)
+                            .withInput(cash.id())
+                            .input());
         }
     }
 
@@ -85,7 +90,10 @@ public final class DividendPayments {
     /** Follows each bust and correction that is booked. */
     public void amended(Amended amended) {
         if (goesByPurpose()) {
-            unlabelled.held(amended.account(), amended.trade().instrument(), amended.trade().timeNs());
+            unlabelled.held(
+                    amended.account(),
+                    amended.trade().instrument(),
+                    amended.trade().timeNs());
         } else {
             byAmount.amended(amended);
         }

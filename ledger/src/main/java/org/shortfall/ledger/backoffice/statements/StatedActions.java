@@ -1,43 +1,30 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.legacy.BreaksAsDividends;
-import org.shortfall.ledger.actions.PayDates;
-import org.shortfall.model.RuleChange;
-import org.shortfall.ledger.effects.ClosedPasts;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.RecentFills;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend;
-import org.shortfall.ledger.effects.BookEffect.LackedDividend.Finding;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
 import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.Effects;
-import org.shortfall.ledger.names.InstrumentNames;
-import org.shortfall.ledger.snapshot.ByAccount;
+import org.shortfall.ledger.legacy.BreaksAsDividends;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatementAdjustment;
-import org.shortfall.model.StatementAdjustment.OfCash;
 
 /**
  * Splits and dividends that may also be in an opening or a statement. This chooses the accounts whose past leaves
@@ -73,19 +60,17 @@ public record StatedActions(Sections state, Effects effects) {
                 account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
         state.payments.paid(instrument, exTimeNs);
         long payNs = PayDates.payTimeOf(dividend, state.dividends.paid(instrument));
-// A statement books shares at no price, and dates them at its cut-off.
-(state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
-.stream()
-.filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
-.filter(fill -> payNs == 0 || !state.cutOffs.coversCash(fill.account(), payNs))
+        // A statement books shares at no price, and dates them at its cut-off.
+        (state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
+                .stream()
+                        .filter(fill -> fill.price() == 0 && state.cutOffs.coversTrade(fill.account(), fill.timeNs()))
+                        .filter(fill -> payNs == 0 || !state.cutOffs.coversCash(fill.account(), payNs))
                         .filter(fill -> state.history.of(fill.account()).openedNs() < exTimeNs)
                         .forEach(fill -> note(
                                 fill.account(),
                                 Reason.Cause.DIVIDEND_ON_STATED_SHARES,
                                 new Accrual(exTimeNs, instrument)));
     }
-
-
 
     /**
      * For a dividend that comes after some statements that cover its ex time, or null if no account has had one. An account has
@@ -96,14 +81,17 @@ public record StatedActions(Sections state, Effects effects) {
                 && state.history.of(account).openedNs() < exTimeNs);
         voidComparisons(stated.stream());
         ClosedPasts pasts = state.cutOffs.reaching(exTimeNs);
-        return stated.isEmpty() ? null : (account, _, _) -> {
-            if (!stated.get(account)) {
-                return Lack.HAS_IT;
-            } else if (pasts.of(account).coversCash(payTimeNs == 0 ? exTimeNs + Accrual.LONGEST_NS + 1 : payTimeNs)) {
-                return Lack.STATED;
-            }
-            return payTimeNs == 0 ? Lack.UNKNOWN : Lack.LACKED;
-        };
+        return stated.isEmpty()
+                ? null
+                : (account, _, _) -> {
+                    if (!stated.get(account)) {
+                        return Lack.HAS_IT;
+                    } else if (pasts.of(account)
+                            .coversCash(payTimeNs == 0 ? exTimeNs + Accrual.LONGEST_NS + 1 : payTimeNs)) {
+                        return Lack.STATED;
+                    }
+                    return payTimeNs == 0 ? Lack.UNKNOWN : Lack.LACKED;
+                };
     }
 
     /** Follows a statement. Only a program with the client of version 5 names dividends in it, which it has matched by their amounts. */
@@ -119,7 +107,9 @@ public record StatedActions(Sections state, Effects effects) {
 
     /** Follows the dropping of an opening position that a statement has. */
     public void dismissed(int account, int instrument, long timeNs) {
-        new StatedShares(state).doubtDividends(account, instrument, timeNs, state.cutOffs.of(account).tradesNs(), _ -> true);
+        new StatedShares(state)
+                .doubtDividends(
+                        account, instrument, timeNs, state.cutOffs.of(account).tradesNs(), _ -> true);
     }
 
     /** A comparison that has yet to be booked may have found this dividend as a break. */
@@ -141,9 +131,13 @@ public record StatedActions(Sections state, Effects effects) {
             long exTimeNs = later.exTimeNs();
 
             if (exTimeNs >= effectiveNs && state.cutOffs.coversAny(exTimeNs)) {
-                long paidNs = state.versions.has(RuleChange.PAY_DATES) ? state.dividends.payDatesOf(stock).paidNs(new Accrual(exTimeNs, stock)) : Long.MAX_VALUE;
- effects.toHolders(new BookEffect.DoubtedAccruals(
-                        accounts(account -> state.cutOffs.coversCash(account, exTimeNs) && !state.cutOffs.coversCash(account, paidNs) && state.history.of(account).openedNs() < effectiveNs),
+                long paidNs = state.versions.has(RuleChange.PAY_DATES)
+                        ? state.dividends.payDatesOf(stock).paidNs(new Accrual(exTimeNs, stock))
+                        : Long.MAX_VALUE;
+                effects.toHolders(new BookEffect.DoubtedAccruals(
+                        accounts(account -> state.cutOffs.coversCash(account, exTimeNs)
+                                && !state.cutOffs.coversCash(account, paidNs)
+                                && state.history.of(account).openedNs() < effectiveNs),
                         doubt(Reason.Cause.DIVIDEND_ON_OLD_SHARES, stock, exTimeNs)));
             }
         }
@@ -180,10 +174,6 @@ public record StatedActions(Sections state, Effects effects) {
                             doubt(Reason.Cause.UNCLEAR_ORDER, fill.instrument(), latest.effectiveNs())));
         }
     }
-
-
-
-
 
     public void note(int account, Reason.Cause cause, Accrual accrual) {
         effects.toAccount(account, new AccountEffect.Noted(doubt(cause, accrual.instrument(), accrual.exTimeNs())));
@@ -225,7 +215,9 @@ public record StatedActions(Sections state, Effects effects) {
             effects.toAccount(
                     account,
                     new AccountEffect.Reconciled(
-                            cutOffNs, timeNs -> timeNs <= cutOffNs && !isInTheEvening(timeNs, cutOffNs), state.dividends.payDates()));
+                            cutOffNs,
+                            timeNs -> timeNs <= cutOffNs && !isInTheEvening(timeNs, cutOffNs),
+                            state.dividends.payDates()));
         }
     }
 

@@ -1,15 +1,15 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.legacy.StatedMoney;
-import org.shortfall.model.RuleChange;
 import java.math.BigDecimal;
 import java.util.List;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.CashBreak;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.legacy.StatedMoney;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 
 /** Judges charges that are first stated after a statement whose cash covers their trade. It can have had them only as a break. */
@@ -27,7 +27,11 @@ public record StatedCharges(Sections state) {
         CashBreak first = since.getFirst();
         if (since.size() == 1 && first.isOf(cash)) {
             // Another trade's charges may be just as large, and the break can't stand for both.
-            if (state.versions.has(RuleChange.PAY_DATES)) { state.history.forgetAmount(account, first); } else { new StatedMoney(state).explain(account, first, currencyId); }
+            if (state.versions.has(RuleChange.PAY_DATES)) {
+                state.history.forgetAmount(account, first);
+            } else {
+                new StatedMoney(state).explain(account, first, currencyId);
+            }
         } else {
             state.history.setAmended(account, state.postings.presentNs());
             state.doubts.raise(

@@ -1,19 +1,19 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.legacy.StatedMoney;
-import org.shortfall.model.RuleChange;
-import org.shortfall.model.Accrual;
-import java.util.function.LongPredicate;
-import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
-import org.shortfall.ledger.backoffice.statements.StatementHistory.Dismissed;
-import org.shortfall.ledger.names.InstrumentNames;
-import org.shortfall.model.Reason;
-import org.shortfall.margin.rules.Terms;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Dismissed;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.legacy.StatedMoney;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 
 /**
  * Shares that only a statement reports. Nothing says when they came, so the account may be owed a dividend on them, which its
@@ -58,8 +58,10 @@ public record StatedShares(Sections state) {
     /** Follows each dividend that has gone ex. If it came late, trades from before it may have been dismissed already. */
     public void wentEx(int instrument, long exTimeNs) {
         if (state.versions.has(RuleChange.PAY_DATES) && state.cutOffs.coversAny(exTimeNs)) {
-            state.statedActions
-                    .accounts(account -> !state.history.of(account).dismissed().isEmpty() && state.accounts.isDefined(account))
+            state
+                    .statedActions
+                    .accounts(account ->
+                            !state.history.of(account).dismissed().isEmpty() && state.accounts.isDefined(account))
                     .stream()
                     .forEach(account -> reviewDismissed(account, instrument, timeNs -> timeNs == exTimeNs));
         }
@@ -75,7 +77,8 @@ public record StatedShares(Sections state) {
         long cutOffNs = state.cutOffs.of(account).tradesNs();
         int currency = state.instruments.get(names.survivor(instrument)).terms().currency();
         List<Dismissed> trades = shown.dismissed().stream()
-                .filter(trade -> trade.instrument() != Terms.USD && names.survivor(trade.instrument()) == names.survivor(instrument))
+                .filter(trade -> trade.instrument() != Terms.USD
+                        && names.survivor(trade.instrument()) == names.survivor(instrument))
                 .toList();
         for (Dismissed trade : trades) {
             boolean mayBeNew = state.bookedBreaks.moved(account, instrument, trade.timeNs())
@@ -87,7 +90,11 @@ public record StatedShares(Sections state) {
                     .reduce(0, Math::max);
             // The statement that followed the trade has put the holding right for any later ex time.
             long untilNs = trade.timeNs() <= shown.checkedNs() ? shown.checkedNs() : cutOffNs;
-            doubtDividends(account, trade.instrument(), trade.timeNs(), untilNs,
+            doubtDividends(
+                    account,
+                    trade.instrument(),
+                    trade.timeNs(),
+                    untilNs,
                     exTimeNs -> ofExTime.test(exTimeNs) && (mayBeNew || exTimeNs <= undoneNs));
         }
     }
@@ -108,8 +115,11 @@ public record StatedShares(Sections state) {
         payers.forEach(payer -> state.dividends.paid(payer).stream()
                 .filter(dividend -> state.dividends.stands(payer, dividend))
                 .map(dividend -> new Accrual(dividend.exTimeNs(), payer))
-                .filter(accrual -> accrual.exTimeNs() > fromNs && ofExTime.test(accrual.exTimeNs()) && mayBeLacked(account, accrual, cutOffNs))
-                .forEach(accrual -> state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, accrual)));
+                .filter(accrual -> accrual.exTimeNs() > fromNs
+                        && ofExTime.test(accrual.exTimeNs())
+                        && mayBeLacked(account, accrual, cutOffNs))
+                .forEach(
+                        accrual -> state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, accrual)));
     }
 
     private boolean mayBeLacked(int account, Accrual accrual, long cutOffNs) {
@@ -117,6 +127,8 @@ public record StatedShares(Sections state) {
             return accrual.mayBeUnpaidAt(cutOffNs);
         }
         return accrual.exTimeNs() <= cutOffNs
-                && !state.cutOffs.coversCash(account, state.dividends.payDatesOf(accrual.instrument()).paidNs(accrual));
+                && !state.cutOffs.coversCash(
+                        account,
+                        state.dividends.payDatesOf(accrual.instrument()).paidNs(accrual));
     }
 }

@@ -1,9 +1,9 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import java.util.Comparator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -305,7 +305,7 @@ public final class StatementHistory {
     }
 
     /** Up to version 5: keeps the latest of each instrument and sign, for as long as a dividend of that time can be unpaid. */
- public void hadDismissed(int account, Dismissed change) {
+    public void hadDismissed(int account, Dismissed change) {
         Shown old = of(account);
         long cutOffNs = state.cutOffs.of(account).cashNs();
         Predicate<Dismissed> isAlike = each -> each.instrument == change.instrument && each.sign == change.sign;
@@ -314,7 +314,8 @@ public final class StatementHistory {
                 .findFirst()
                 .orElse(change);
         List<Dismissed> dismissed = Stream.concat(old.dismissed.stream().filter(isAlike.negate()), Stream.of(latest))
-                .filter(each -> new Accrual(each.timeNs, each.instrument).mayBeUnpaidAt(cutOffNs)) .toList();
+                .filter(each -> new Accrual(each.timeNs, each.instrument).mayBeUnpaidAt(cutOffNs))
+                .toList();
         setDismissed(account, dismissed);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.legacy.StatedMoney;
 import java.util.List;
 import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -16,6 +15,7 @@ import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.effects.Judgement;
+import org.shortfall.ledger.legacy.StatedMoney;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
@@ -117,7 +117,9 @@ public final class Statements {
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
         } else if (waiting != null
-                && waiting.input() instanceof CashMovement cash && !state.versions.has(RuleChange.PAY_DATES) && state.suspense.isHeldByCutOff(waiting)) {
+                && waiting.input() instanceof CashMovement cash
+                && !state.versions.has(RuleChange.PAY_DATES)
+                && state.suspense.isHeldByCutOff(waiting)) {
             new StatedMoney(state).dismissed(account, cash);
         } else if (waiting != null
                 && waiting.input() instanceof Delivery delivery
@@ -130,7 +132,9 @@ public final class Statements {
             }
         }
         Verdict verdict = others.apply(dismissal);
- if (verdict.holds()) { state.payments.unlabelled.dismissed(account, dismissal.position()); }
+        if (verdict.holds()) {
+            state.payments.unlabelled.dismissed(account, dismissal.position());
+        }
         if (!verdict.holds() || !state.history.isKept() || !state.accounts.isDefined(account)) {
             return verdict;
         }

@@ -1,26 +1,26 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import org.shortfall.ledger.effects.UnlabelledCash;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.shortfall.ledger.snapshot.ByAccount;
-import org.shortfall.model.RuleChange;
-import org.shortfall.model.CashMovement;
-import org.shortfall.ledger.effects.Closed;
-import org.shortfall.model.Accrual;
-import org.shortfall.protocol.ByteReader;
-import java.util.Map;
-import java.util.List;
 import java.util.stream.Stream;
 import org.shortfall.ledger.actions.PayDates;
-import org.shortfall.ledger.effects.Effects;
-import org.shortfall.protocol.ByteWriter;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
-import java.util.ArrayList;
-import org.shortfall.ledger.state.Sections;
 import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.UnlabelledCash;
+import org.shortfall.ledger.snapshot.ByAccount;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
 
 /**
  * The cash movements that stated no purpose. Any of them, whatever its amount, may include the payment of a dividend that its
@@ -35,7 +35,8 @@ public final class UnlabelledMovements {
     private static final int MOST_SEARCHED = 1024;
 
     /** Each account's, earliest first. */
-    public final ByAccount<List<UnlabelledCash>> accounts = new ByAccount<>(UnlabelledMovements::write, UnlabelledMovements::read);
+    public final ByAccount<List<UnlabelledCash>> accounts =
+            new ByAccount<>(UnlabelledMovements::write, UnlabelledMovements::read);
 
     private final Sections state;
     private final Effects effects;
@@ -49,15 +50,20 @@ public final class UnlabelledMovements {
     /** The earlier rule has judged these against the dividends and trades so far, but more of those may still come. */
     private void takeOverEarlier() {
         for (int account = 0; account < state.names.accounts().size(); account++) {
-            keep(account, state.postings.paymentsOf(account).stream()
-                    .map(cash -> UnlabelledCash.several(cash.currency(), cash.timeNs())));
+            keep(
+                    account,
+                    state.postings.paymentsOf(account).stream()
+                            .map(cash -> UnlabelledCash.several(cash.currency(), cash.timeNs())));
         }
     }
 
     void add(int account, CashMovement cash, long timeNs) {
         if (cash.amount().signum() != 0) {
             UnlabelledCash added = new UnlabelledCash(
-                    cash.id().toString(), state.instruments.currencyId(cash.currency()), timeNs, state.progress.position());
+                    cash.id().toString(),
+                    state.instruments.currencyId(cash.currency()),
+                    timeNs,
+                    state.progress.position());
             keep(account, Stream.concat(of(account).stream(), Stream.of(added)));
         }
     }
@@ -79,8 +85,12 @@ public final class UnlabelledMovements {
         if (state.dividends.anyPaidAfter(timeNs - state.dividends.keptNs())) {
             String name = cash.id().toString();
             // One that has waited in suspense may have lost its name to later ones.
- boolean isNamed = of(account).stream().anyMatch(each -> each.name().equals(name));
- review(account, each -> isNamed ? each.name().equals(name) : !each.isNamed() && each.timeNs() >= timeNs, state.dividends.payDates(), _ -> true);
+            boolean isNamed = of(account).stream().anyMatch(each -> each.name().equals(name));
+            review(
+                    account,
+                    each -> isNamed ? each.name().equals(name) : !each.isNamed() && each.timeNs() >= timeNs,
+                    state.dividends.payDates(),
+                    _ -> true);
         }
     }
 
@@ -88,8 +98,12 @@ public final class UnlabelledMovements {
     void held(int account, int instrument, long timeNs) {
         if (state.dividends.anyPaidAfter(timeNs) && hasAnySince(account, timeNs)) {
             int buyer = state.names.instruments().survivor(instrument);
-            review(account, _ -> true, state.dividends.payDates(),
-                    dividend -> dividend.exTimeNs() > timeNs && (dividend.instrument() == instrument || dividend.instrument() == buyer));
+            review(
+                    account,
+                    _ -> true,
+                    state.dividends.payDates(),
+                    dividend -> dividend.exTimeNs() > timeNs
+                            && (dividend.instrument() == instrument || dividend.instrument() == buyer));
         }
     }
 
@@ -103,23 +117,27 @@ public final class UnlabelledMovements {
     }
 
     /** A statement from after the pay date has put the balance right, whether the payment had come by then or not. */
-    private void review(int account, Predicate<UnlabelledCash> movements, PayDates payDates, Predicate<Accrual> dividends) {
+    private void review(
+            int account, Predicate<UnlabelledCash> movements, PayDates payDates, Predicate<Accrual> dividends) {
         List<UnlabelledCash> chosen = of(account).stream().filter(movements).toList();
         if (chosen.isEmpty() || !state.accounts.isDefined(account)) {
             return;
         }
         Closed closed = state.cutOffs.of(account);
-        effects.toAccount(account, new AccountEffect.CashWithNoPurpose(
-                chosen,
-                payDates,
-                dividends.and(dividend -> !closed.coversCash(payDates.paidNs(dividend))),
-                amendedDividends(account),
-                state.progress.position()));
+        effects.toAccount(
+                account,
+                new AccountEffect.CashWithNoPurpose(
+                        chosen,
+                        payDates,
+                        dividends.and(dividend -> !closed.coversCash(payDates.paidNs(dividend))),
+                        amendedDividends(account),
+                        state.progress.position()));
     }
 
     /** A bank may have paid on a trade as it stood at any moment since the ex time. */
     private List<Accrual> amendedDividends(int account) {
-        return state.postings.of(account)
+        return state.postings
+                .of(account)
                 .limit(MOST_SEARCHED)
                 .flatMap(posting -> posting instanceof Amended amended ? dividendsChangedBy(amended) : Stream.empty())
                 .distinct()
@@ -129,8 +147,10 @@ public final class UnlabelledMovements {
     private Stream<Accrual> dividendsChangedBy(Amended amended) {
         int traded = amended.trade().instrument();
         return Stream.of(traded, state.names.instruments().survivor(traded))
-                .flatMap(payer -> state.dividends.paid(payer).stream().map(dividend -> new Accrual(dividend.exTimeNs(), payer)))
-                .filter(dividend -> amended.trade().timeNs() < dividend.exTimeNs() && dividend.exTimeNs() <= amended.timeNs());
+                .flatMap(payer ->
+                        state.dividends.paid(payer).stream().map(dividend -> new Accrual(dividend.exTimeNs(), payer)))
+                .filter(dividend ->
+                        amended.trade().timeNs() < dividend.exTimeNs() && dividend.exTimeNs() <= amended.timeNs());
     }
 
     private boolean hasAnySince(int account, long timeNs) {
@@ -152,7 +172,9 @@ public final class UnlabelledMovements {
         List<UnlabelledCash> kept = new ArrayList<>();
         Map<Integer, Long> latestByCurrency = new TreeMap<>();
         // The last to arrive keep their names, so that one which is about to be booked is still found.
-        for (UnlabelledCash cash : movements.sorted(Comparator.comparingLong(UnlabelledCash::position).reversed()).toList()) {
+        for (UnlabelledCash cash : movements
+                .sorted(Comparator.comparingLong(UnlabelledCash::position).reversed())
+                .toList()) {
             if (cash.isNamed() && kept.size() < MOST_NAMED) {
                 kept.add(cash);
             } else {
@@ -170,7 +192,10 @@ public final class UnlabelledMovements {
 
     private static void write(List<UnlabelledCash> all, ByteWriter out) {
         out.varint(all.size());
-        all.forEach(cash -> out.string(cash.name()).signed(cash.currency()).i64(cash.timeNs()).varint(cash.position()));
+        all.forEach(cash -> out.string(cash.name())
+                .signed(cash.currency())
+                .i64(cash.timeNs())
+                .varint(cash.position()));
     }
 
     private static List<UnlabelledCash> read(ByteReader in) {
