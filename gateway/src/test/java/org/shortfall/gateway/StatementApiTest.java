@@ -290,7 +290,8 @@ class StatementApiTest {
         assertThat(reconcileDividends(70, owed)).hasSize(1);
         assertThat(get("accounts/DIV").findValuesAsText("reason")).contains("half_loaded");
 
-        String dated = dividend.replace("}]", ",'pay_date':'%s'}]");
+        String dated =
+                "[{'source':'div','sequence':%d,'instrument':'D%1$d','amount':'%s','ex_time':'%s','pay_date':'%s'}]";
         post("dividends", dated.formatted(1, "0.8", first, hoursAgo(35)));
         post("dividends", dated.formatted(2, "0.5", second, hoursAgo(65)));
         assertThat(reconcileDividends(70, "-45000")).isEmpty();
@@ -326,12 +327,11 @@ class StatementApiTest {
                 "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','time':'%s'}]"
                         .formatted(hoursAgo(20)));
 
-        String statement = """
-            {'positions':[{'account':'TWICE','instrument':'D3','quantity':333}],'cash':[{'account':'TWICE','amount':'41.63'}],
-             'as_of':'%s','operator':'ann','reason':'nightly'}""";
         assertThat(get("accounts/TWICE/detail").findValuesAsText("reason")).contains("no_purpose");
 
-        post("reconcile/apply", statement.formatted(hoursAgo(1)));
+        post("reconcile/apply", """
+            {'positions':[{'account':'TWICE','instrument':'D3','quantity':333}],'cash':[{'account':'TWICE','amount':'41.63'}],
+             'as_of':'%s','operator':'ann','reason':'nightly'}""".formatted(hoursAgo(1)));
         assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.63");
         assertThat(get("accounts/TWICE").findValuesAsText("reason")).doesNotContain("no_purpose");
     }

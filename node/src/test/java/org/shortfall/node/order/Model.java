@@ -265,16 +265,22 @@ final class Model {
         return currency.equals(USD) ? amount : amount.multiply(instrument(currency).mark);
     }
 
-    private static BigDecimal charge(Instrument instrument, BigDecimal quantity) {
+    private BigDecimal inCurrency(String currency, String dollars) {
+        BigDecimal amount = new BigDecimal(dollars);
+        return currency.equals(USD) ? amount : amount.divide(instrument(currency).mark, 8, CEILING);
+    }
+
+    private BigDecimal charge(Instrument instrument, BigDecimal quantity) {
         BigDecimal mark = instrument.mark;
-        BigDecimal five = new BigDecimal("5");
+        BigDecimal five = inCurrency(instrument.currency, "5");
         BigDecimal each;
         if (instrument.kind == Kind.FUTURE) {
             each = CONTRACT_MARGIN;
         } else if (quantity.signum() > 0) {
             each = share("0.25", mark);
         } else {
-            each = share("0.30", mark).max(mark.compareTo(five) >= 0 ? five : mark.max(new BigDecimal("2.50")));
+            each = share("0.30", mark)
+                    .max(mark.compareTo(five) >= 0 ? five : mark.max(inCurrency(instrument.currency, "2.50")));
         }
         return each.setScale(8, CEILING).multiply(quantity.abs());
     }
