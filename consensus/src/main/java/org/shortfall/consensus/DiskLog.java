@@ -6,6 +6,7 @@ import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.Invariant.check;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the writes to the host's log, and works out from their completions how much of the log is durable. */
 final class DiskLog {
@@ -20,6 +21,7 @@ final class DiskLog {
     private final AwakeClock clock;
     private final EntryLog log;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+    private @Nullable Fences fences;
     private long lastWrite;
     private long durableWrite;
     private long durableIndex;
@@ -55,8 +57,13 @@ final class DiskLog {
         pending.add(new Pending(write(new LogRecord.Reset(recordedCommit), 0), recordedCommit));
     }
 
+    /** Each record of the term has them from now on. */
+    void setFences(@Nullable Fences latest) {
+        fences = latest;
+    }
+
     long writeHardState(long term, boolean damaged) {
-        return write(new LogRecord.HardState(term, damaged), 0);
+        return write(new LogRecord.HardState(term, damaged, fences), 0);
     }
 
     /**

@@ -31,6 +31,9 @@ final class Download {
     private long arrivedAt;
     private long askedAt;
     private long retriedAt;
+
+    /** Each chunk before this offset that a later one overtook has been asked for a second time. */
+    private long overtakenBytes;
     /** The usual time from one chunk to the next, while some are awaited. */
     private long gapNs = RETRY_NS / GAPS_UNTIL_LOST;
 
@@ -99,10 +102,20 @@ final class Download {
         if (receivedBytes < requestedBytes
                 && silentNs >= Math.max(RETRY_NS, GAPS_UNTIL_LOST * gapNs)
                 && source.audible()) {
-            retriedAt = clock.now();
-            gapNs = Math.min(LONGEST_GAP_NS, silentNs / 2);
-            requestMissing();
+            retry(silentNs);
         }
+    }
+
+    private void retry(long silentNs) {
+        retriedAt = clock.now();
+        if (!early.isEmpty() && receivedBytes >= overtakenBytes) {
+            // A later chunk has arrived, so this one was lost, and the wait says nothing about the link's pace.
+            arrivedAt = clock.now();
+            overtakenBytes = early.lastKey();
+        } else {
+            gapNs = Math.min(LONGEST_GAP_NS, silentNs / 2);
+        }
+        requestMissing();
     }
 
     /** As much as the link carries in the time of a retry. More would only queue, ahead of the entries that share the link. */

@@ -14,6 +14,7 @@ import org.shortfall.consensus.Message.HistoryReply;
 import org.shortfall.consensus.Message.NewEra;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.PreVote;
+import org.shortfall.consensus.Message.Provenance;
 import org.shortfall.consensus.Message.SnapshotOffer;
 import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Stage;
@@ -29,15 +30,7 @@ record Envelope(long linkId, long term, Message message) {
 
     List<byte[]> encode() {
         WireWriter out = switch (message) {
-            case Hello m ->
-                writePairState(
-                        head(0).id(m.boot())
-                                .id(m.nonce())
-                                .id(m.echoedNonce())
-                                .flag(m.asking())
-                                .choice(m.trust())
-                                .flag(m.able()),
-                        m.pairState());
+            case Hello m -> writeHello(m);
             case PreVote m ->
                 head(1).numbers(m.forTerm(), m.logEnd().term(), m.logEnd().index())
                         .choice(m.trust())
@@ -82,6 +75,26 @@ record Envelope(long linkId, long term, Message message) {
         return new WireWriter(VERSION).kind(kind).id(linkId).numbers(term);
     }
 
+    private WireWriter writeHello(Hello hello) {
+        Provenance provenance = hello.provenance();
+        WireWriter out = head(provenance == null ? 0 : 14)
+                .id(hello.boot())
+                .id(hello.nonce())
+                .id(hello.echoedNonce())
+                .flag(hello.asking())
+                .choice(hello.trust())
+                .flag(hello.able());
+        writePairState(out, hello.pairState());
+        return provenance == null
+                ? out
+                : provenance
+                        .fences()
+                        .writeTo(out)
+                        .numbers(provenance.logEra())
+                        .flag(provenance.settled())
+                        .flag(provenance.synced());
+    }
+
     private static WireWriter writePairState(WireWriter out, PairState pairState) {
         LogEnd offer = pairState.offer();
         out.numbers(pairState.serial()).flag(offer != null);
@@ -104,9 +117,16 @@ record Envelope(long linkId, long term, Message message) {
 
     private static Message readMessage(int kind, WireReader in) {
         return switch (kind) {
-            case 0 ->
+            case 0, 14 ->
                 new Hello(
-                        in.id(), in.id(), in.id(), in.flag(), in.choice(Trust.values()), in.flag(), readPairState(in));
+                        in.id(),
+                        in.id(),
+                        in.id(),
+                        in.flag(),
+                        in.choice(Trust.values()),
+                        in.flag(),
+                        readPairState(in),
+                        kind == 0 ? null : new Provenance(Fences.read(in), in.number(), in.flag(), in.flag()));
             case 1 -> new PreVote(in.number(), readLogEnd(in), in.choice(Trust.values()), in.flag(), in.flag());
             case 2 -> new Vote(readLogEnd(in), in.number(), in.choice(Trust.values()));
             case 3 -> readAppend(in);

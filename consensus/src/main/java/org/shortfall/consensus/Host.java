@@ -50,6 +50,12 @@ public interface Host {
      */
     void onHistoryGivenUp();
 
+    /**
+     * A later process runs under this member's name, as when a machine that hung has been replaced. This voter takes no more messages.
+     * Do not start it again: its next boot would displace that process.
+     */
+    void onReplaced();
+
     /** A boot of this peer that is new to this voter has answered it. */
     default void onPeerStarted(int member) {}
 

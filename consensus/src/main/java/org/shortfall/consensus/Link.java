@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.NewEra;
+import org.shortfall.consensus.Message.Provenance;
 
 /**
  * The conversation with one peer, between one boot of it and this boot of ours.
@@ -33,9 +34,10 @@ final class Link {
     private final Standing standing;
     private final DiskLog disk;
     private final Partnership partnership;
+    private final Fencing fencing;
     private final RandomGenerator random;
 
-    /** One that hung may wake up after its machine was replaced. It is still verified, but lacks what its successor has saved. */
+    /** The boots that a later one has displaced. They are not taken again unless {@link Fencing} shows that they are the later. */
     private final Set<Long> replacedBoots = new HashSet<>();
 
     private long ownNonce;
@@ -45,6 +47,7 @@ final class Link {
     private long heardAt = AwakeClock.NEVER;
     private long greetedAt = AwakeClock.NEVER;
     private boolean peerAble;
+    private boolean isOwedVouchingStep;
     private boolean saidAble;
     private long inTouchAtUpNs;
     private long newsAt = AwakeClock.NEVER;
@@ -58,6 +61,7 @@ final class Link {
             Standing standing,
             DiskLog disk,
             Partnership partnership,
+            Fencing fencing,
             RandomGenerator random) {
         this.peer = peer;
         this.ownBoot = ownBoot;
@@ -66,6 +70,7 @@ final class Link {
         this.standing = standing;
         this.disk = disk;
         this.partnership = partnership;
+        this.fencing = fencing;
         this.random = random;
         this.ownNonce = random.nextLong();
     }
@@ -100,19 +105,31 @@ final class Link {
 
     /** Returns whether the greeting made a new boot of the peer current. */
     boolean acceptsNewBoot(Hello hello) {
-        if (replacedBoots.contains(hello.boot()) || isNoSuccessor(hello)) {
+        Provenance said = hello.provenance();
+        boolean hasNumber = said != null && said.settled() && said.latest(peer).number() > 0;
+        if (!fencing.screen(peer, hello)
+                || (!hasNumber && (replacedBoots.contains(hello.boot()) || isNoSuccessor(hello)))) {
             return false;
         }
         peerNonce = hello.nonce();
-        if (hello.boot() == peerBoot || hello.echoedNonce() != ownNonce) {
-            return false;
+        boolean isNew = hello.boot() != peerBoot && hello.echoedNonce() == ownNonce;
+        if (isNew) {
+            meet(hello);
         }
+        if (hello.boot() == peerBoot) {
+            fencing.number(peer, hello, isNew);
+            isOwedVouchingStep &= said == null || !said.settled();
+        }
+        return isNew;
+    }
+
+    private void meet(Hello hello) {
         replacedBoots.add(peerBoot);
         peerBoot = hello.boot();
         peerTrust = hello.trust();
         peerAble = false;
+        isOwedVouchingStep = true;
         ownNonce = random.nextLong();
-        return true;
     }
 
     /**
@@ -124,7 +141,7 @@ final class Link {
     }
 
     boolean admits(Envelope envelope) {
-        if (envelope.linkId() != linkId(peerBoot, ownBoot)) {
+        if (envelope.linkId() != linkId(peerBoot, ownBoot) || !fencing.admits(peer, peerBoot)) {
             return false;
         }
         if (envelope.message() instanceof Hello hello) {
@@ -168,6 +185,12 @@ final class Link {
     private void greet() {
         greetedAt = clock.now();
         saidAble = isAble();
+        if (!fencing.mayGreet()) {
+            return;
+        }
+        if (isOwedVouchingStep && partnership.vouchesFor(peer)) {
+            isOwedVouchingStep = !fencing.stepForVouching(peer, peerBoot);
+        }
         send(new Hello(
                 ownBoot,
                 ownNonce,
@@ -175,7 +198,8 @@ final class Link {
                 !everHeard(),
                 standing.trust(),
                 saidAble,
-                partnership.pairStateFor(peer)));
+                partnership.pairStateFor(peer),
+                fencing.provenance()));
         if (standing.beganEra()) {
             send(new NewEra());
         }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the records of a log, oldest first, and hands on each entry after a snapshot once a record shows that it
@@ -17,6 +18,7 @@ public final class LogFold {
     private long commitIndex;
     private long term;
     private boolean damaged;
+    private @Nullable Fences fences;
     private Fit fit = Fit.JOINED;
 
     /** How the records read last relate to the committed prefix. */
@@ -47,6 +49,7 @@ public final class LogFold {
             case LogRecord.HardState state -> {
                 term = Math.max(term, state.term());
                 damaged = state.damaged();
+                fences = state.fences();
             }
             case LogRecord.CommitMark(long commit) -> commitThrough(commit);
             case LogRecord.Reset(long index) -> {
@@ -86,6 +89,11 @@ public final class LogFold {
 
     Collection<Entry> uncommitted() {
         return tail;
+    }
+
+    @Nullable
+    Fences fences() {
+        return fences;
     }
 
     long term() {

@@ -1,6 +1,7 @@
 package org.shortfall.consensus;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A record of the on-disk log. Its first byte holds the format's version and the record's kind. */
 sealed interface LogRecord {
@@ -9,12 +10,17 @@ sealed interface LogRecord {
     int HARD_STATE = 1;
     int COMMIT_MARK = 2;
     int RESET = 3;
+    int FENCED_HARD_STATE = 4;
 
     /** An entry, which replaces any at or after its index, and the commit index known when it was written. */
     record Appended(Entry entry, long commitIndex) implements LogRecord {}
 
     /** There is no vote here, because a node never votes in a term that it reached before it started. */
-    record HardState(long term, boolean damaged) implements LogRecord {}
+    record HardState(long term, boolean damaged, @Nullable Fences fences) implements LogRecord {
+        HardState(long term, boolean damaged) {
+            this(term, damaged, null);
+        }
+    }
 
     record CommitMark(long commitIndex) implements LogRecord {}
 
@@ -29,8 +35,12 @@ sealed interface LogRecord {
                         .numbers(entry.index(), entry.term(), commitIndex)
                         .bytes(entry.payload())
                         .finish();
-            case HardState(long term, boolean damaged) ->
-                out.kind(HARD_STATE).numbers(term).flag(damaged).finish();
+            case HardState(long term, boolean damaged, Fences fences) -> {
+                out.kind(fences == null ? HARD_STATE : FENCED_HARD_STATE)
+                        .numbers(term)
+                        .flag(damaged);
+                yield (fences == null ? out : fences.writeTo(out)).finish();
+            }
             case CommitMark(long commitIndex) ->
                 out.kind(COMMIT_MARK).numbers(commitIndex).finish();
             case Reset(long index) -> out.kind(RESET).numbers(index).finish();
@@ -49,6 +59,7 @@ sealed interface LogRecord {
                         yield new Appended(new Entry(index, term, in.bytes()), commitIndex);
                     }
                     case HARD_STATE -> new HardState(in.number(), in.flag());
+                    case FENCED_HARD_STATE -> new HardState(in.number(), in.flag(), Fences.read(in));
                     case COMMIT_MARK -> new CommitMark(in.number());
                     case RESET -> new Reset(in.number());
                     default -> throw in.malformed("unknown kind " + kind);

@@ -1,6 +1,7 @@
 package org.shortfall.consensus;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What voters say to each other. Each travels in an {@link Envelope} with the sender's term. */
 sealed interface Message {
@@ -13,10 +14,35 @@ sealed interface Message {
      * The boot handshake, and afterwards a sign of life. See {@link Link}.
      *
      * @param able the sender hears the recipient, and has a working disk
+     * @param provenance null until {@link Fencing} has begun
      */
     record Hello(
-            long boot, long nonce, long echoedNonce, boolean asking, Trust trust, boolean able, PairState pairState)
-            implements Message {}
+            long boot,
+            long nonce,
+            long echoedNonce,
+            boolean asking,
+            Trust trust,
+            boolean able,
+            PairState pairState,
+            @Nullable Provenance provenance)
+            implements Message {
+        Hello(long boot, long nonce, long echoedNonce, boolean asking, Trust trust, boolean able, PairState pairState) {
+            this(boot, nonce, echoedNonce, asking, trust, able, pairState, null);
+        }
+    }
+
+    /**
+     * The part of a greeting that is for {@link Fencing}.
+     *
+     * @param logEra the era in which the sender's log ends
+     * @param settled the sender's boot can no longer be given a number afresh
+     * @param synced the fences are on the sender's disk
+     */
+    record Provenance(Fences fences, long logEra, boolean settled, boolean synced) {
+        Incarnation latest(int member) {
+            return fences.latest().get(member);
+        }
+    }
 
     /**
      * "I have no leader." It binds nobody and raises no term.

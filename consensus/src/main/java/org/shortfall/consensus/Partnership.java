@@ -97,9 +97,13 @@ final class Partnership {
                 dark[otherThan(peer).peer()]);
     }
 
-    /** Call once this voter has entered the term of the greeting. */
-    void onPairState(int from, PairState pairState) {
-        if (pairState.vouches() && !standing.floorKnown()) {
+    /**
+     * Call once this voter has entered the term of the greeting.
+     *
+     * @param isConfirmed whether the peer refuses this member's earlier boots
+     */
+    void onPairState(int from, PairState pairState, boolean isConfirmed) {
+        if (pairState.vouches() && isConfirmed && !standing.floorKnown()) {
             standing.fixFloor();
             partner = from;
             host.onEvent(host.nameOf(from) + " vouches for this node, which need not hear from the third member");

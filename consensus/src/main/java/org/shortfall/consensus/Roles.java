@@ -66,6 +66,7 @@ final class Roles {
     void beginEra(long unixSeconds) {
         enterTerm(Eras.firstTermAfter(standing.term(), unixSeconds, voter.random()));
         standing.noteNewEra(true);
+        voter.fencing().onEraBegun(Eras.of(standing.term()), voter.random());
         voter.links().forEach(Link::announce);
     }
 

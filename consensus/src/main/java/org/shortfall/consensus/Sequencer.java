@@ -71,9 +71,11 @@ public final class Sequencer {
         Link link = voter.link(from);
         Envelope envelope = Envelope.decode(message);
         voter.clock().advanceTo(nowNs);
-        if (envelope.message() instanceof Hello hello && link.acceptsNewBoot(hello)) {
-            roles.onPeerRestarted(from);
-            voter.host().onPeerStarted(from);
+        if (voter.fencing().isReplaced()) {
+            return;
+        }
+        if (envelope.message() instanceof Hello hello && !screen(link, hello)) {
+            return;
         }
         if (link.admits(envelope)) {
             voter.detector().heard(from);
@@ -94,6 +96,14 @@ public final class Sequencer {
             link.answer(hello);
         }
         advance();
+    }
+
+    /**
+     * Call once every member is known to have {@link Fencing} for good. Release 0.5.0 lacks it, and can read neither this voter's greetings
+     * nor its disk from then on.
+     */
+    public void beginFencing() {
+        voter.fencing().turnOn();
     }
 
     /** The link to this peer has failed, and there is a way round. Resending at once saves asking what was lost. */
@@ -194,6 +204,7 @@ public final class Sequencer {
     /** That was not on record at some moment of this boot. So no earlier one has voted or taken an entry. */
     void onFounder() {
         if (voter.standing().trust() == Trust.UNVERIFIED) {
+            voter.fencing().onAttested();
             voter.standing().fixFloor();
             voter.becomeVerified("this boot is older than its shard");
             advance();
@@ -324,6 +335,7 @@ public final class Sequencer {
             roles.beginEra(unixSeconds);
         }
         if (!voter.standing().verified()) {
+            voter.fencing().onAttested();
             voter.standing().fixFloor();
             voter.becomeVerified("an operator attested that the disk is current");
         }
@@ -374,10 +386,33 @@ public final class Sequencer {
         voter.standing().setLogFull(isFull);
     }
 
+    /** Returns false if the greeting shows that this process has been replaced. */
+    private boolean screen(Link link, Hello hello) {
+        Fencing fencing = voter.fencing();
+        if (link.acceptsNewBoot(hello)) {
+            roles.onPeerRestarted(link.peer());
+            voter.host().onPeerStarted(link.peer());
+        }
+        if (fencing.isReplaced()) {
+            voter.host().onReplaced();
+            return false;
+        }
+        boolean isOutvoted = voter.links().stream().allMatch(each -> fencing.isOfOtherHistory(each.peer()));
+        if (fencing.isOfOtherHistory(link.peer())
+                && !voter.standing().verified()
+                && (hello.trust() == Trust.VERIFIED || isOutvoted)) {
+            voter.giveUpHistory();
+        }
+        return true;
+    }
+
     private void onHello(int from, Hello hello) {
-        voter.partnership().onPairState(from, hello.pairState());
+        Fencing fencing = voter.fencing();
+        fencing.learn(from, hello);
+        voter.partnership().onPairState(from, hello.pairState(), fencing.isConfirmedBy(from));
         Standing standing = voter.standing();
-        if (!standing.floorKnown() && voter.links().stream().allMatch(Link::everHeard)) {
+        if (!standing.floorKnown()
+                && voter.links().stream().allMatch(link -> link.everHeard() && fencing.isConfirmedBy(link.peer()))) {
             standing.fixFloor();
         }
     }
@@ -418,6 +453,12 @@ public final class Sequencer {
         roles.advance();
         fetch.advance();
         voter.reads().confirm();
+        if (leader() != NOBODY) {
+            voter.fencing().onLeaderFound();
+        }
+        if (voter.fencing().takeNews()) {
+            voter.links().forEach(Link::announce);
+        }
         if (leader() != reportedLeader || (leader() != NOBODY && term() != reportedTerm)) {
             reportedLeader = leader();
             reportedTerm = term();

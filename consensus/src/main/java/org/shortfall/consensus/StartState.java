@@ -18,7 +18,8 @@ public final class StartState {
 
     /** Whether a record holds the term. The latest such record must outlive the deletion of old segments. */
     public static boolean isHardState(byte[] record) {
-        return new WireReader(ByteBuffer.wrap(record), "log record").kind(LogRecord.VERSION) == LogRecord.HARD_STATE;
+        int kind = new WireReader(ByteBuffer.wrap(record), "log record").kind(LogRecord.VERSION);
+        return kind == LogRecord.HARD_STATE || kind == LogRecord.FENCED_HARD_STATE;
     }
 
     public void accept(ByteBuffer record) {

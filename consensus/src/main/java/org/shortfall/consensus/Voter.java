@@ -14,6 +14,7 @@ record Voter(
         Standing standing,
         List<Link> links,
         Partnership partnership,
+        Fencing fencing,
         FailureDetector detector,
         Reads reads,
         RandomGenerator random) {
@@ -24,6 +25,7 @@ record Voter(
         EntryLog log = new EntryLog(start, settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
+        disk.setFences(fold.fences());
         Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
         if (found == DiskState.UNTRACED) {
             standing.markUntraced();
@@ -32,10 +34,11 @@ record Voter(
             disk.reset(log.lastIndex() + 1);
         }
         long boot = random.nextLong();
+        Fencing fencing = new Fencing(settings.self(), boot, standing, disk, log, fold.fences());
         List<Link> links = new ArrayList<>();
         Partnership partnership = new Partnership(links, standing, log, host, settings.pairAfterNs());
         for (int peer : settings.peers()) {
-            links.add(new Link(peer, boot, host, clock, standing, disk, partnership, random));
+            links.add(new Link(peer, boot, host, clock, standing, disk, partnership, fencing, random));
         }
         return new Voter(
                 settings,
@@ -46,6 +49,7 @@ record Voter(
                 standing,
                 links,
                 partnership,
+                fencing,
                 new FailureDetector(clock),
                 new Reads(host, clock, log),
                 random);

@@ -67,8 +67,13 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (missingPartner != null) {
             return missingPartner;
         }
+        if (voter.links().stream().anyMatch(link -> voter.fencing().isOfOtherHistory(link.peer()))
+                && !voter.standing().verified()) {
+            return "an operator: this disk and that of %s have been through different recoveries. Start the node whose disk was given up with an empty folder"
+                    .formatted(members(link -> voter.fencing().isOfOtherHistory(link.peer())));
+        }
         if (!voter.standing().floorKnown()) {
-            return members(link -> !link.everHeard())
+            return members(link -> !link.everHeard() || !voter.fencing().isConfirmedBy(link.peer()))
                     + ": after a start this node must hear from both other members, or from a partner that kept running; "
                     + OVERRIDE;
         }

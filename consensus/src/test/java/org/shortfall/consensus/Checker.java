@@ -25,7 +25,7 @@ final class Checker {
         terms.add(term);
     }
 
-    /** For a recovery that uses the lost terms again, as release 0.4.0's did. */
+    /** For a recovery that uses the lost terms again, as release 0.4.0's did, and as two that draw the same era do. */
     void forgetLeaders() {
         leaders.clear();
     }

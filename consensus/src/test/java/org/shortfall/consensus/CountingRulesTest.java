@@ -7,8 +7,8 @@ import static org.shortfall.consensus.SimCluster.C;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Notice;
@@ -68,13 +68,11 @@ class CountingRulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An old boot that never heard this node is taken for a later one",
-            withExceptions = AssertionError.class)
     void norIfThisNodeHasStartedSince() {
-        ScriptedPeers later = new ScriptedPeers(new LogRecord.Appended(OLD, 0));
+        List<Incarnation> latest = List.of(Incarnation.NONE, new Incarnation(2, B + 10), Incarnation.NONE);
+        ScriptedPeers later = new ScriptedPeers(
+                new LogRecord.HardState(3, false, new Fences(latest, Map.of())), new LogRecord.Appended(OLD, 0));
         later.sequencer.attest(0);
-        later.restart(B);
         wakeBAndTakeItsVote(later);
         assertThat(later.sequencer.isLeader()).isFalse();
     }

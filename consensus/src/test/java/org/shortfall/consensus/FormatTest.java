@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.shortfall.consensus.Message.Notice;
 
@@ -63,6 +65,34 @@ class FormatTest {
                 .map(bytes -> Envelope.decode(ByteBuffer.wrap(bytes)))
                 .usingRecursiveComparison()
                 .isEqualTo(ENVELOPES);
+    }
+
+    @Test
+    void fencesKeepTheirForm() {
+        Fences fences = new Fences(
+                List.of(new Incarnation(1, 2), Incarnation.NONE, new Incarnation(300, -1)), Map.of(5L, new UUID(6, 7)));
+        String stored = "010200000000000000" + "000000000000000000" + "ac02ffffffffffffffff" + "0105"
+                + "0600000000000000" + "0700000000000000";
+        LogRecord record = new LogRecord.HardState(7, true, fences);
+        Envelope greeting = new Envelope(
+                1,
+                7,
+                new Message.Hello(
+                        -1,
+                        2,
+                        3,
+                        true,
+                        Trust.DAMAGED,
+                        true,
+                        PairState.NONE,
+                        new Message.Provenance(fences, 5, true, false)));
+
+        assertThat(HexFormat.of().formatHex(record.encode())).isEqualTo("140701" + stored);
+        assertThat(LogRecord.decode(ByteBuffer.wrap(record.encode()))).isEqualTo(record);
+        assertThat(StartState.isHardState(record.encode())).isTrue();
+        byte[] sent = WireWriter.join(greeting.encode());
+        assertThat(HexFormat.of().formatHex(sent)).startsWith("2e").endsWith(stored + "050100");
+        assertThat(Envelope.decode(ByteBuffer.wrap(sent))).isEqualTo(greeting);
     }
 
     @Test

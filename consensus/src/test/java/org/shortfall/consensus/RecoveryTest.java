@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B are lost with entries that C lacks. The shard is recovered from C, and a copy of a lost disk comes back. */
 class RecoveryTest {
@@ -81,11 +80,9 @@ class RecoveryTest {
         assertThat(cluster.disks[A]).isNotSameAs(backup);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Two recoveries in one second that draw the same 11 bits share an era",
-            withExceptions = AssertionError.class)
-    void norOfASecondThatAlsoDrawsTheSameBits() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOfASecondThatAlsoDrawsTheSameBits(boolean coldStart) {
         cluster.luck = own -> new RandomGenerator() {
             @Override
             public long nextLong() {
@@ -98,8 +95,12 @@ class RecoveryTest {
             }
         };
         SimDisk backup = recoverTwice(NOW_S, NOW_S);
-        save(300);
+        save(coldStart ? 5 : 300);
         long saved = cluster.node(C).appliedIndex;
+        if (coldStart) {
+            cluster.restart(B);
+            cluster.restart(C);
+        }
         cluster.restartWith(A, backup);
         requireOneState(saved);
         assertThat(cluster.disks[A]).isNotSameAs(backup);
@@ -142,6 +143,7 @@ class RecoveryTest {
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "8, false", "8, true"})
     void aBackupFromBeforeARecoveryWithNoEraIsSetAside(int lostTerms, boolean coldStart) {
+        cluster.isFencing = false;
         SimDisk backup = loseAAndB(lostTerms, 100);
         backup.found = DiskState.UNTRACED;
         cluster.checker.forgetLeaders();
@@ -151,6 +153,9 @@ class RecoveryTest {
         cluster.sequencer(A).attest(NOW_S);
         cluster.sequencer(C).attest(NOW_S);
         cluster.runMs(2000);
+        save(5);
+        cluster.isFencing = true;
+        cluster.sequencer(C).beginFencing();
         save(5);
         long saved = cluster.node(C).appliedIndex;
         if (coldStart) {
@@ -200,6 +205,7 @@ class RecoveryTest {
         SimDisk lost = cluster.disks[A].copy();
         cluster.crash(A, B, C);
         cluster.disks[C] = old;
+        cluster.checker.forgetLeaders();
         recover(secondSeconds);
         return lost;
     }

@@ -119,5 +119,10 @@ final class ScriptedPeers implements Host {
     }
 
     @Override
+    public void onReplaced() {
+        throw new AssertionError("no script replaces this voter");
+    }
+
+    @Override
     public void onEvent(String description) {}
 }

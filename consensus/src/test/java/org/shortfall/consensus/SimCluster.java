@@ -32,6 +32,9 @@ final class SimCluster {
     /** What each node draws from, given its own generator. */
     UnaryOperator<RandomGenerator> luck = UnaryOperator.identity();
 
+    /** False stands for release 0.5.0. */
+    boolean isFencing = true;
+
     long fsyncNs = MS;
     long entriesPerSnapshot = Long.MAX_VALUE;
     int snapshotBytes = 20_000;
@@ -89,6 +92,24 @@ final class SimCluster {
         crash(id);
         disks[id] = disk;
         start(id);
+    }
+
+    /** The node's machine hangs, and another starts under its name. Returns the old process, which still has its own disk. */
+    SimNode replace(int id, SimDisk disk) {
+        SimNode hung = nodes[id];
+        hung.up = false;
+        disks[id] = disk;
+        start(id);
+        return hung;
+    }
+
+    /** A hung process goes on, and takes the name's connections. Returns the process that it has cut off. */
+    SimNode wake(SimNode hung) {
+        SimNode displaced = nodes[hung.id];
+        displaced.up = false;
+        nodes[hung.id] = hung;
+        hung.wake();
+        return displaced;
     }
 
     void restart(int id) {

@@ -23,6 +23,8 @@ final class SimNode implements Host {
 
     boolean up = true;
     boolean applying = true;
+    boolean isReplaced;
+    boolean hasHung;
     long fsyncNs;
     long appliedIndex;
     long stateHash;
@@ -69,6 +71,9 @@ final class SimNode implements Host {
                 cluster.luck.apply(random.split()),
                 this,
                 clockNs());
+        if (cluster.isFencing) {
+            sequencer.beginFencing();
+        }
         later(0, () -> {});
         if (cluster.parent != null) {
             review(new Founding(sequencer, task -> later(0, task), clockNs()));
@@ -93,6 +98,12 @@ final class SimNode implements Host {
                 run(heldByPause.poll());
             }
         });
+    }
+
+    void wake() {
+        up = true;
+        hasHung = true;
+        pause(0);
     }
 
     void stallDisk(long durationNs) {
@@ -223,6 +234,12 @@ final class SimNode implements Host {
     @Override
     public void onHistoryGivenUp() {
         time.after(MS, () -> cluster.restartWith(id, SimDisk.empty()));
+    }
+
+    @Override
+    public void onReplaced() {
+        require(hasHung, "a member's latest boot was taken for a replaced one");
+        isReplaced = true;
     }
 
     @Override

@@ -33,9 +33,16 @@ class SimulationTest {
         cluster.parent = isForked ? new SimParent(cluster) : null;
         cluster.entriesPerSnapshot = 10L + cluster.random.nextInt(200);
         Chaos chaos = new Chaos(cluster);
+        // One run in four is an upgrade, in which fencing begins at one node, at some step.
+        int fencingStep = seed % 4 == 3 ? (int) (seed / 4 % 100) : -1;
+        cluster.isFencing = fencingStep < 0;
         cluster.start(0, 1, 2);
         cluster.startLoad((2 + cluster.random.nextInt(20)) * MS);
         for (int step = 0; step < 100; step++) {
+            if (step == fencingStep) {
+                SimNode first = cluster.node(step % 3);
+                first.run(first.sequencer::beginFencing);
+            }
             chaos.step();
         }
         chaos.heal();

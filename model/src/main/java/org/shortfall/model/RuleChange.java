@@ -41,6 +41,7 @@ public enum RuleChange {
     // FIX reports.
 
     // Recovery and upgrades.
+    REPLACED_NODES_ARE_FENCED(V6, "Members number each other's processes, and give each recovery an id of 128 bits."),
     UPGRADES_ARE_RECORDED(V6, "A shard records when it took version 6, and which version it had until then."),
 
     // The option model.

@@ -36,6 +36,7 @@ public final class Node implements AutoCloseable {
     private final CertificateWatch certificates;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicBoolean rebuilding = new AtomicBoolean();
+    private boolean hasStoodDown;
     private volatile ClusterFolder cluster;
     private volatile RunningReplica running;
 
@@ -123,7 +124,7 @@ public final class Node implements AutoCloseable {
     }
 
     private synchronized boolean reshard(ClusterFolder grown) {
-        if (!ended.isDone()) {
+        if (isRunning()) {
             LOG.info(
                     "{} takes the slot table for {} shards",
                     config.name(),
@@ -136,15 +137,15 @@ public final class Node implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!ended.isDone()) {
+        if (isRunning()) {
             try {
                 running.retire();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
             running.close();
-            ended.complete(true);
         }
+        ended.complete(true);
     }
 
     private static String describe(@Nullable Throwable fault) {
@@ -159,6 +160,7 @@ public final class Node implements AutoCloseable {
                 disputes,
                 this::fail,
                 reason -> rebuildSoon(reason, () -> {}),
+                () -> Thread.ofPlatform().name(config.name() + "-stand-down").start(this::standDown),
                 () -> rebuildSoon(
                         "none of its shard's nodes has the accounts, and it fetches them from the parent",
                         () -> DataFolders.fetchFromParent(cluster, config)));
@@ -174,13 +176,28 @@ public final class Node implements AutoCloseable {
     }
 
     private synchronized void rebuild(String reason, Runnable whileStopped) {
-        if (!ended.isDone()) {
+        if (isRunning()) {
             LOG.error("{} starts again, because {}", config.name(), reason);
             running.close();
             whileStopped.run();
             rebuilding.set(false);
             running = startReplica(false);
         }
+    }
+
+    /** The process stays up, since a supervisor would start it again, and that start would displace the process that replaced it. */
+    private synchronized void standDown() {
+        if (isRunning()) {
+            hasStoodDown = true;
+            LOG.error(
+                    "{} has been replaced by a later process of that name, and takes no more part in its shard. Turn this machine off for good",
+                    config.name());
+            running.close();
+        }
+    }
+
+    private boolean isRunning() {
+        return !ended.isDone() && !hasStoodDown;
     }
 
     private void fail(Throwable failure) {

@@ -35,18 +35,26 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     private final NetworkLoop loop;
     private final StageThreads threads;
     private final Consumer<String> onDiverged;
+    private final Runnable onReplaced;
     private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
     private @Nullable PeerMesh mesh;
     private @Nullable Replica replica;
     private @Nullable Future<?> nextTick;
     private boolean warnedOfRoundTrip;
 
-    PeerLinks(String node, Path auditFile, NetworkLoop loop, StageThreads threads, Consumer<String> onDiverged) {
+    PeerLinks(
+            String node,
+            Path auditFile,
+            NetworkLoop loop,
+            StageThreads threads,
+            Consumer<String> onDiverged,
+            Runnable onReplaced) {
         this.loop = loop;
         this.node = node;
         this.auditFile = auditFile;
         this.threads = threads;
         this.onDiverged = onDiverged;
+        this.onReplaced = onReplaced;
     }
 
     void connect(PeerMesh toPeers, Replica toReplica) {
@@ -136,6 +144,11 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     @Override
     public void rebuild(String reason) {
         onDiverged.accept(reason);
+    }
+
+    @Override
+    public void standDown() {
+        onReplaced.run();
     }
 
     @Override

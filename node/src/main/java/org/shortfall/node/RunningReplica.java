@@ -47,6 +47,7 @@ final class RunningReplica implements AutoCloseable {
             Disputes disputes,
             Consumer<Throwable> onFailure,
             Consumer<String> onDiverged,
+            Runnable onReplaced,
             Runnable fetchFromParent) {
         this.fetchFromParent = fetchFromParent;
         try {
@@ -56,7 +57,12 @@ final class RunningReplica implements AutoCloseable {
             Sizing sizing = Sizing.of(cluster.config(), node);
             Stages stages = threads.start(loop, sizing);
             PeerLinks links = new PeerLinks(
-                    node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
+                    node.name(),
+                    cluster.path().resolve(node.name() + ".audit.log"),
+                    loop,
+                    threads,
+                    onDiverged,
+                    onReplaced);
             Supplier<Audit> files = DataFolders.history(cluster, node, folder);
             replica = CompletableFuture.supplyAsync(
                             () -> new Replica(

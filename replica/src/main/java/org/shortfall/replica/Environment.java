@@ -42,4 +42,7 @@ public interface Environment {
 
     /** Restart the replica. Its state differs from the other two and its folder is condemned, or it has deleted a damaged file. */
     void rebuild(String reason);
+
+    /** Stop the replica and leave it stopped, because another process has taken this node's place. */
+    void standDown();
 }

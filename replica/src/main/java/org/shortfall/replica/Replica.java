@@ -24,6 +24,7 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.PriceStatus;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 import org.shortfall.prices.AgreedClock;
 import org.shortfall.prices.PriceDesk;
@@ -357,6 +358,7 @@ public final class Replica {
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
         pauseIfFull(nowNs);
+        beginFencingIfDue();
         boolean waitsInVain = fileWait.isInVain(progress.latest() == null ? index.missingSegments() : 0, nowNs);
         sequencer.setWantsLaterSnapshot(waitsInVain);
         if (waitsInVain) {
@@ -428,6 +430,14 @@ public final class Replica {
         transfers.releaseOlderThan(Long.MAX_VALUE);
         index.close();
         journal.close();
+    }
+
+    /** Once the version is active, no member can go back to a release that lacks it. */
+    private void beginFencingIfDue() {
+        Ledger ledger = progress.latest();
+        if (ledger != null && ledger.version().has(RuleChange.REPLACED_NODES_ARE_FENCED)) {
+            sequencer.beginFencing();
+        }
     }
 
     private void pauseIfFull(long nowNs) {

@@ -342,6 +342,11 @@ final class Machine implements Environment {
     }
 
     @Override
+    public void standDown() {
+        throw new AssertionError("a node's only process was taken for a replaced one");
+    }
+
+    @Override
     public void rebuild(String reason) {
         log("starts again, because " + reason);
         rebuilds++;

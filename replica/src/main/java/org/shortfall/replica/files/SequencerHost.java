@@ -81,6 +81,11 @@ public abstract class SequencerHost implements Host {
     }
 
     @Override
+    public void onReplaced() {
+        environment.standDown();
+    }
+
+    @Override
     public void onEvent(String description) {
         environment.log(description);
     }

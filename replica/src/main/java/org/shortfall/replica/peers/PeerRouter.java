@@ -230,4 +230,9 @@ public final class PeerRouter implements Environment {
     public void rebuild(String reason) {
         direct.rebuild(reason);
     }
+
+    @Override
+    public void standDown() {
+        direct.standDown();
+    }
 }

@@ -1,0 +1,233 @@
+package org.shortfall.consensus;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Hello;
+import org.shortfall.consensus.Message.Provenance;
+
+/**
+ * Turns away a process that has been replaced, and a disk from another history.
+ *
+ * <p>A machine that hung may wake up after it was replaced. Its process is still verified, but lacks what its successor has saved. So a voter
+ * gives each new boot of a peer a number above any that it knows for that member, stores it, and refuses lower ones from then on. The
+ * boot takes the highest number that it is given. It is <i>settled</i> once both peers, or one that vouches for it, have confirmed that
+ * number, and only then does it vote or take entries. A settled boot is never given a number afresh, so a replaced one stays behind.
+ *
+ * <p>Release 0.5.0 can read neither these greetings nor these records. Fencing therefore begins when the host says that every member has
+ * it, or when a peer has begun. A boot that is settled by then has no number, and any later boot outranks it.
+ */
+final class Fencing {
+    /** The dark member may have numbered boots that died before they met the voucher. This step passes all of those. */
+    private static final long VOUCHED_STEP = 1L << 16;
+
+    /** The same for a boot that was settled by an operator or a parent shard, and may have missed a voucher's steps too. */
+    private static final long ATTESTED_STEP = 1L << 32;
+
+    private final int self;
+    private final long ownBoot;
+    private final Standing standing;
+    private final DiskLog disk;
+    private final EntryLog log;
+    private final RecoveryIds recoveries = new RecoveryIds();
+    private final Incarnation[] latest = new Incarnation[Settings.VOTERS];
+
+    /** By peer, the incarnation of this member that its last greeting confirmed. */
+    private final Incarnation[] confirmed = new Incarnation[Settings.VOTERS];
+
+    /** The members whose entry in {@link #latest} is still the one that this boot found on its disk. */
+    private final BitSet fromDisk = new BitSet();
+
+    private final BitSet ofOtherHistory = new BitSet();
+    private boolean isOn;
+    private boolean owesStep;
+    private boolean isReplaced;
+    private boolean hasNews;
+    private long lastWrite;
+    private long stepWrite;
+
+    Fencing(int self, long ownBoot, Standing standing, DiskLog disk, EntryLog log, @Nullable Fences stored) {
+        this.self = self;
+        this.ownBoot = ownBoot;
+        this.standing = standing;
+        this.disk = disk;
+        this.log = log;
+        Arrays.fill(confirmed, Incarnation.NONE);
+        Arrays.setAll(
+                latest,
+                member -> stored == null ? Incarnation.NONE : stored.latest().get(member));
+        if (stored != null) {
+            isOn = true;
+            recoveries.restore(stored.recoveries());
+            fromDisk.set(0, Settings.VOTERS);
+        }
+    }
+
+    void turnOn() {
+        if (!isOn) {
+            isOn = true;
+            save();
+        }
+    }
+
+    /** What to say in a greeting, or null while fencing is off. */
+    @Nullable
+    Provenance provenance() {
+        return isOn ? new Provenance(fences(), logEra(), isSettled(), disk.isDurable(lastWrite)) : null;
+    }
+
+    /** A boot that takes a step by itself syncs it before it tells anyone, so that its next boot starts from there. */
+    boolean mayGreet() {
+        return disk.isDurable(stepWrite) && !isReplaced;
+    }
+
+    /** Whether anything has changed that the peers should hear of, since the last call. */
+    boolean takeNews() {
+        boolean news = hasNews;
+        hasNews = false;
+        return news;
+    }
+
+    /** Takes any greeting, also one for another boot of this member, and returns whether its sender may be the peer's current boot. */
+    boolean screen(int peer, Hello hello) {
+        Provenance said = hello.provenance();
+        if (said == null) {
+            return latest[peer].number() == 0;
+        }
+        turnOn();
+        ofOtherHistory.set(peer, recoveries.contradict(said.fences().recoveries(), Math.min(logEra(), said.logEra())));
+        if (ofOtherHistory.get(peer)) {
+            return false;
+        }
+        if (said.settled() && said.logEra() == logEra()) {
+            Incarnation own = said.latest(self);
+            isReplaced |= isSettled() && own.boot() != ownBoot && own.isAfter(latest[self]);
+        } else if (said.settled() && hello.trust() != Trust.DAMAGED && (!isSettled() || said.logEra() > logEra())) {
+            // A recovery may have lost the numbers that this voter knows, and given out lower ones since.
+            forgetNumbers(isSettled() ? peer : Sequencer.NOBODY);
+        }
+        return !said.settled() || latest[peer].boot() == hello.boot() || !latest[peer].isAfter(said.latest(peer));
+    }
+
+    /** Takes a greeting from the peer's current boot, and gives that boot a number if it needs one. */
+    void number(int peer, Hello hello, boolean isNewBoot) {
+        Provenance said = hello.provenance();
+        if (said == null) {
+            return;
+        }
+        raise(peer, said.latest(peer));
+        // A greeting that was delayed does not show that its sender has outlived the boot which outranks it.
+        boolean isAlive = isNewBoot || said.latest(peer).equals(latest[peer]);
+        if (!said.settled() && latest[peer].boot() != hello.boot() && isAlive) {
+            raise(peer, new Incarnation(latest[peer].number() + 1, hello.boot()));
+        }
+    }
+
+    /** Takes a greeting that the link has admitted. */
+    void learn(int peer, Hello hello) {
+        Provenance said = hello.provenance();
+        if (said == null) {
+            return;
+        }
+        Incarnation own = said.latest(self);
+        if (own.boot() == ownBoot || !isSettled()) {
+            raise(self, own);
+        }
+        // A replacement has no data of its own, and waits for its peers' disks. An ordinary restart does not, as one
+        // may hang.
+        confirmed[peer] = said.synced() || standing.trust() != Trust.DAMAGED ? own : Incarnation.NONE;
+        if (said.settled() && (said.logEra() == logEra() || !isSettled())) {
+            int third = 0 + 1 + 2 - self - peer;
+            raise(third, said.latest(third));
+        }
+        if (recoveries.learn(said.fences().recoveries(), said.logEra(), hello.trust() == Trust.VERIFIED, logEra())) {
+            save();
+        }
+    }
+
+    /** Whether no later boot of the peer is known, and its history is this voter's. */
+    boolean admits(int peer, long boot) {
+        return !ofOtherHistory.get(peer) && (latest[peer].number() == 0 || latest[peer].boot() == boot);
+    }
+
+    /** Whether the peer now refuses every earlier boot of this member. */
+    boolean isConfirmedBy(int peer) {
+        return !isOn || (latest[self].boot() == ownBoot && confirmed[peer].equals(latest[self]));
+    }
+
+    /** Call once for a boot of the peer that is not settled, before this voter vouches for it. Returns whether it took the step. */
+    boolean stepForVouching(int peer, long boot) {
+        boolean takes = isOn && latest[peer].number() > 0 && latest[peer].boot() == boot;
+        if (takes) {
+            raise(peer, new Incarnation(latest[peer].number() + VOUCHED_STEP, boot));
+        }
+        return takes;
+    }
+
+    /** This boot goes on without its peers' confirmation. It settles when it finds a leader, by when it has heard one peer's numbers. */
+    void onAttested() {
+        owesStep |= !standing.floorKnown();
+    }
+
+    void onLeaderFound() {
+        if (owesStep && isOn) {
+            raise(self, new Incarnation(latest[self].number() + ATTESTED_STEP, ownBoot));
+            stepWrite = lastWrite;
+        }
+        owesStep = false;
+    }
+
+    void onEraBegun(long era, RandomGenerator random) {
+        if (isOn) {
+            recoveries.begin(era, random);
+            save();
+        }
+    }
+
+    /** Whether a peer knows of a later boot of this member. */
+    boolean isReplaced() {
+        return isReplaced;
+    }
+
+    boolean isOfOtherHistory(int peer) {
+        return ofOtherHistory.get(peer);
+    }
+
+    private boolean isSettled() {
+        return standing.floorKnown() && !owesStep;
+    }
+
+    private long logEra() {
+        return Eras.of(log.end().term());
+    }
+
+    /** Forgets what the disk said of the peers, and all that is known of {@code member}, if that is one. */
+    private void forgetNumbers(int member) {
+        for (int peer = 0; peer < Settings.VOTERS; peer++) {
+            if (peer != self && (fromDisk.get(peer) || peer == member)) {
+                latest[peer] = Incarnation.NONE;
+                fromDisk.clear(peer);
+            }
+        }
+    }
+
+    private void raise(int member, Incarnation incarnation) {
+        if (incarnation.isAfter(latest[member])) {
+            latest[member] = incarnation;
+            fromDisk.clear(member);
+            save();
+        }
+    }
+
+    private Fences fences() {
+        return new Fences(List.of(latest), recoveries.all());
+    }
+
+    private void save() {
+        disk.setFences(fences());
+        lastWrite = standing.writeHardState();
+        hasNews = true;
+    }
+}
