@@ -15,6 +15,7 @@ import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.node.Node;
+import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Growth;
 import org.shortfall.provision.Provisioner;
@@ -62,6 +63,10 @@ final class ReshardCommand extends Subcommand {
                         "every node must be serving, as accounts that move would wait for all three sites: see 'shortfall status'");
             }
         }
+        if (answering.stream().anyMatch(ReshardCommand::isRecovering)) {
+            throw new InvalidInputException(
+                    "a shard's recovery is still open, and a shard that it forked now could not begin without an operator: finish it with 'shortfall dismiss --gap recovery'");
+        }
         List<NodeConfig> added = config.nodes().stream()
                 .filter(node -> node.shard() > present.config().shardCount())
                 .toList();
@@ -81,6 +86,11 @@ final class ReshardCommand extends Subcommand {
                             "The configuration has %d shards. Give %s their files as after 'init', and start them. Then give every other node and every client the new %s.%n",
                             shards, names, ClusterFolder.CONFIG_FILE);
         }
+    }
+
+    private static boolean isRecovering(NodeReport report) {
+        NodeStatus status = report.status();
+        return status != null && status.gauges().getOrDefault("open_recovery", 0L) > 0;
     }
 
     private static List<NodeReport> answeringNodes(ClusterFolder folder) {

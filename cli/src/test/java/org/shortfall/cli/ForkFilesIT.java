@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.SlotTable;
@@ -208,13 +210,7 @@ class ForkFilesIT {
                 .orElseThrow();
         assertThat(cluster.output("get", moved, "--at", lost)).contains("100.00");
 
-        for (String node : PARENT) {
-            lose(node);
-        }
-        Files.move(scratch.resolve("backup"), cluster.data("c1"));
-        PARENT.forEach(this::start);
-        attest("c1", "a1");
-        awaitReady(PARENT);
+        recoverParent();
         assertThat(openAccounts("D", 100)).isGreaterThan(lost);
         Shell.Result refused = cluster.run("get", moved, "--at", lost);
         assertThat(refused.exitCode()).isNotZero();
@@ -276,8 +272,10 @@ class ForkFilesIT {
         assertThat(cluster.exported("c")).hasSize(ACCOUNTS);
     }
 
-    @Test
-    void twoNodesThatAreInstalledAgainDoNotBeginTheirShardAnew() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoNodesThatAreInstalledAgainDoNotBeginTheirShardAnew(boolean isParentRecovered) throws Exception {
+        cluster.output("backup", "c1", scratch.resolve("backup"));
         reshardWhileStopped();
         List<String> lost = List.of("a2", "b2");
         for (String node : lost) {
@@ -294,7 +292,9 @@ class ForkFilesIT {
             Files.move(scratch.resolve(node), cluster.data(node));
             Files.deleteIfExists(cluster.path.resolve(node + ".high-water"));
         }
-
+        if (isParentRecovered) {
+            recoverParent();
+        }
         CHILD.forEach(this::start);
 
         NodeStatus settled = Shell.await(
@@ -308,6 +308,46 @@ class ForkFilesIT {
         attest("a2", "c2");
         awaitReady(CHILD);
         assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+    }
+
+    @Test
+    void aNodeThatComesLateWhileItsPeersAreDownDoesNotTakeItsParentsSecondFork() throws Exception {
+        cluster.output("backup", "c1", scratch.resolve("backup"));
+        openAccounts("B", 10);
+        reshardWhileStopped();
+        List<String> early = List.of("a2", "b2");
+        PARENT.forEach(this::start);
+        early.forEach(this::start);
+        awaitReady(early);
+        recoverParent();
+        early.forEach(this::stop);
+
+        start("c2");
+        assertThat(status("c2").position()).isZero();
+        early.forEach(this::start);
+
+        awaitReady(CHILD);
+        assertThat(cluster.exported("c")).isEqualTo(cluster.exported("a"));
+    }
+
+    @Test
+    void aReshardWaitsUntilARecoveryIsDismissed() throws Exception {
+        cluster.output("backup", "c1", scratch.resolve("backup"));
+        recoverParent();
+        Shell.await("the recovery's mark", () -> status("c1").explanation().contains("recovered"));
+
+        assertThat(cluster.run("reshard", "--shards", 2).err()).contains("dismiss --gap recovery");
+    }
+
+    /** All three of the parent's disks are lost, and it goes on from the backup. */
+    private void recoverParent() throws Exception {
+        for (String node : PARENT) {
+            lose(node);
+        }
+        Files.move(scratch.resolve("backup"), cluster.data("c1"));
+        PARENT.forEach(this::start);
+        attest("c1", "a1");
+        awaitReady(PARENT);
     }
 
     /** Returns the parent's position. */

@@ -6,7 +6,6 @@ import static org.shortfall.consensus.SimCluster.B;
 import static org.shortfall.consensus.SimCluster.C;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forked shard's first election. */
 class FoundingTest {
@@ -34,17 +33,14 @@ class FoundingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Two new disks look like a late node and one old copy, which must elect",
-            withExceptions = AssertionError.class)
-    void twoDisksThatHaveOnlyTheParentsStateDoNotElectOneThatLags() {
+    void twoDisksThatTheParentCannotVouchForDoNotElectOneThatLags() {
         cluster.started();
         cluster.network.isolate(C);
         assertThat(cluster.acceptsWrites()).isTrue();
         cluster.crash(A, B, C);
         cluster.network.heal();
-        cluster.disks[A] = new SimDisk();
-        cluster.disks[B] = new SimDisk();
+        cluster.disks[A] = SimDisk.empty();
+        cluster.disks[B] = SimDisk.empty();
         cluster.start(A, B, C);
         assertThat(cluster.acceptsWrites()).isFalse();
         assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");

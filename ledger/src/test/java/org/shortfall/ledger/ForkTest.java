@@ -120,21 +120,6 @@ class ForkTest {
     }
 
     @Test
-    void aChildsBeginningOutlastsASnapshotAndARecoveryButNoRecoveryPassesForOne() {
-        Rig parent = new Rig(1, 1);
-        fork(parent);
-        Rig recovered = Rig.restored(parent.snapshot().chunks, 1, 1);
-        recovered.apply(new Restoration(7));
-        assertThat(recovered.ledger.ownership().hasBegun(2)).isFalse();
-
-        parent.apply(new Fork(2, 2, List.of(), FORK.owners()));
-        Rig restored = Rig.restored(parent.snapshot().chunks, 1, 1);
-        assertThat(restored.ledger.ownership().isYetToBegin(2)).isFalse();
-        restored.apply(new Restoration(7));
-        assertThat(restored.ledger.ownership().hasBegun(2)).isTrue();
-    }
-
-    @Test
     void aForkThatARecoveryMayRepeatOrAnEarlierVersionMadeSaysNothingOfItsChild() {
         Rig recovered = new Rig(1, 1);
         recovered.apply(new Restoration(7));

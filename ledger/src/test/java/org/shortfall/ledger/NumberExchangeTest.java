@@ -20,7 +20,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.NumberSearch;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.GapDismissal;
@@ -46,7 +45,7 @@ class NumberExchangeTest {
     NumberExchangeTest() {
         for (int shard = 1; shard <= SHARDS; shard++) {
             rigs[shard] = Rig.restored(shard, new Rig(1, 1, Version.V4).snapshot().chunks, 1, 1);
-            rigs[shard].apply(new Activation(Version.V5));
+            rigs[shard].apply(new Activation(Version.CURRENT));
             rigs[shard].apply(SharedNumbers.none(shard, SHARDS));
             rigs[shard].apply(stock("X", 1), account("A", 0), account("B", 0));
         }
@@ -211,18 +210,17 @@ class NumberExchangeTest {
         assertThat(causes(2, "A")).isEmpty();
     }
 
+    /** The child's original can't be told from another fill with that number, so the flag is false, and is accepted. */
     @Test
-    void aLostFillThatAChildHasFromItsParentFlagsNobody() {
+    void aLostFillThatAChildHasFromItsParentIsFlaggedWhenItIsSentAgain() {
         save(2, 5, "A");
+
         saveAfterALostFork();
 
-        assertThat(causes(1, "A")).isEmpty();
+        assertThat(causes(1, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard that forks again in a recovery can't tell its child's own numbers from those that it lost",
-            withExceptions = AssertionError.class)
     void aNumberThatIsUsedAgainAfterALostForkIsNoticed() {
         save(2, 5, "B");
         saveAfterALostFork();

@@ -48,12 +48,14 @@ final class ParentFetch {
 
     /**
      * Returns once the folder has it, however long the parent takes. If the shard is under way, the parent may have dropped
-     * its copy or, after a recovery, made another, so the node is left to rebuild from its peers. So it is if only the parent
-     * says that the shard has begun: this folder may stand in for a lost one, and the peers may be down or lost too.
+     * its copy or, after a recovery, made another, so the node is left to rebuild from its peers. So it is unless the parent
+     * knows that the shard has not begun: this folder may stand in for a lost one, and the peers may be down or lost too.
      */
     static void into(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         if (!cluster.config().slots().isNew(node.shard()) || !fetch(folder, cluster, node)) {
-            LOG.warn("{} has a folder from before its shard began, and rebuilds from its peers", node.name());
+            LOG.warn(
+                    "{} has a new folder, but its shard may have begun, so it counts as empty and rebuilds from its peers",
+                    node.name());
             folder.abandon();
         }
     }
@@ -74,7 +76,7 @@ final class ParentFetch {
                 try {
                     if (!fetch.wasAnswered) {
                         headStart.follow(sources.getFirst(), node);
-                    } else if (hasBegun(client, parent, node.shard())) {
+                    } else if (!fetch.isYetToBegin(parent, node.shard())) {
                         return false;
                     } else if (agreeing.stream().anyMatch(fetch::from)) {
                         return true;
@@ -92,8 +94,8 @@ final class ParentFetch {
         }
     }
 
-    private static boolean hasBegun(ShortfallClient client, int parent, int child) {
-        return client.query(parent, new Query.HasBegun(child), Consistency.CONFIRMED)
+    private boolean isYetToBegin(int parent, int child) {
+        return client.query(parent, new Query.Founding(version, child, false), Consistency.CONFIRMED)
                 .join()
                 .value();
     }

@@ -53,6 +53,7 @@ final class StageThreads implements AutoCloseable {
                 thread("prices"),
                 thread("queries"),
                 background("breakdowns", sizing),
+                background("doubts", sizing),
                 background("history", sizing),
                 background("index", sizing),
                 archive,

@@ -10,6 +10,7 @@ import org.shortfall.audit.LentThreads;
  * @param sequencer also the thread on which the replica is driven
  * @param queries for lists and look-ups, which take milliseconds
  * @param breakdowns for details, what-ifs and exports, which can take a second
+ * @param doubts for lists of every open doubt, which operators need most while the node is busy
  * @param history for replaying the files, which takes seconds
  * @param index for the fill index's files
  * @param archive for copying history to the archive, which may hang
@@ -25,6 +26,7 @@ public record Stages(
         Executor prices,
         Executor queries,
         Executor breakdowns,
+        Executor doubts,
         Executor history,
         Executor index,
         Executor archive,
@@ -40,6 +42,7 @@ public record Stages(
                 prices,
                 queries,
                 breakdowns,
+                doubts,
                 history,
                 index,
                 archive,

@@ -55,6 +55,7 @@ final class Incarnation implements Clock {
                 computing(() -> machine.queryDelayNs),
                 computing(),
                 computing(),
+                computing(() -> machine.replayDelayNs),
                 onDisk(() -> Math.max(machine.diskStalledUntilNs, machine.indexHungUntilNs)),
                 new Lane(() -> MS, () -> machine.archiveHungUntilNs),
                 LentThreads.NONE,

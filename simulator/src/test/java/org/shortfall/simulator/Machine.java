@@ -50,6 +50,8 @@ final class Machine implements Environment {
     /** Added to each task of its thread for queries. */
     long queryDelayNs;
 
+    long replayDelayNs;
+
     long diskDelayNs;
     long diskStalledUntilNs;
     long archiveHungUntilNs;

@@ -41,6 +41,27 @@ class ManyListsTest {
     }
 
     @Test
+    void theListOfAllDoubtsDoesNotWaitBehindAQuestionAboutThePast() {
+        Scenario.play(1, s -> {
+            Machine machine = s.simulation.machines.getFirst();
+            machine.replayDelayNs = 1000 * Timeline.MS;
+            List<String> answered = new ArrayList<>();
+            machine.call(service -> {
+                service.query(
+                        new Query.ExportAt(1),
+                        Gate.after(1),
+                        Reply.of(_ -> answered.add("past"), _ -> answered.add("past")));
+                service.query(
+                        new Query.Doubts(10, 10, null), Gate.after(1), Reply.of(_ -> answered.add("doubts"), _ -> {}));
+            });
+            s.run(500);
+
+            assertThat(answered).containsExactly("doubts");
+            machine.replayDelayNs = 0;
+        });
+    }
+
+    @Test
     void theShortfallsAreNotListedAgainWhileASubscriberIsBusyWithTheLastList() {
         Scenario.play(1, s -> {
             Busy sink = new Busy();

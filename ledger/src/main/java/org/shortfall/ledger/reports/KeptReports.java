@@ -136,8 +136,8 @@ public final class KeptReports implements Section {
     }
 
     /** It allows for a venue's clock that is ahead. */
-    public void startCharging(long nowNs) {
-        unchargedUntilNs = days.length == 0 ? 0 : nowNs + MOST_AHEAD_NS;
+    public void startCharging(long nowNs, boolean evenIfNoneIsKept) {
+        unchargedUntilNs = days.length == 0 && !evenIfNoneIsKept ? 0 : nowNs + MOST_AHEAD_NS;
     }
 
     /** Those kept under these ExecIDs, whatever their account and side. With no date, on any that is kept. */

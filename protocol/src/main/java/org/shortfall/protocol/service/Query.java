@@ -213,7 +213,7 @@ public sealed interface Query<R> {
      */
     record Founding(int version, int child, boolean begins) implements Command<Boolean> {}
 
-    /** Whether this shard has journaled the beginning of that child of its latest fork. */
+    /** Whether that child of this shard's latest fork may have begun. Only nodes of release 0.5.0 ask it, during a rolling upgrade. */
     record HasBegun(int child) implements Command<Boolean> {}
 
     /** What the node keeps for the shards that this version of the slot table forks from its own. */

@@ -64,8 +64,8 @@ import org.shortfall.replica.index.FillIndex;
 import org.shortfall.replica.room.HeapRoom;
 
 /**
- * Answers the rare calls. Light ones share an executor. Heavy ones take turns on two others, one for stresses, doubts and
- * those that may read the files, so that they hold up no list. A query that fails, or has no room, fails alone.
+ * Answers the rare calls. Light ones share an executor. Heavy ones take turns on three others, so that they hold up no
+ * list: one for breakdowns, one for the list of all doubts, and one for stresses and replays of the past. A query that fails, or has no room, fails alone.
  */
 public final class Queries {
     private static final int MOST_RUNNING = 64;
@@ -85,6 +85,7 @@ public final class Queries {
     private final Semaphore room = new Semaphore(MOST_RUNNING);
     private final QueryTurns breakdowns = new QueryTurns();
     private final QueryTurns replays = new QueryTurns();
+    private final QueryTurns doubtLists = new QueryTurns();
 
     /** Whatever its limit, a list has the ledger collect every account in shortfall. */
     private final QueryTurns lists = new QueryTurns();
@@ -146,7 +147,7 @@ public final class Queries {
             case Query.Recoveries _ -> call.finish(ledger.recoveries()::lineage);
             case Query.Founding founding -> forks.found(founding, ledger, call.reply);
             case Query.HasBegun(int child) ->
-                call.finish(() -> ledger.ownership().hasBegun(child));
+                call.finish(() -> !ledger.ownership().isYetToBegin(child));
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->
                 call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {
@@ -362,6 +363,8 @@ public final class Queries {
             } else {
                 reply.fail(Failure.unavailable("this node is already working on " + MOST_RUNNING + " queries"));
             }
+        } else if (query instanceof Query.Doubts doubts && doubts.account() == null) {
+            inTurn(doubtLists, stages.doubts(), query, opening, reply);
         } else if (mayTakeSeconds(query)) {
             inTurn(replays, stages.history(), query, opening, reply);
         } else {
@@ -388,7 +391,7 @@ public final class Queries {
                     Query.Holdings _,
                     Query.Shock _ -> true;
             case Query.WhatIf whatIf -> whatIf.position() != null;
-            case Query.Doubts doubts -> doubts.account() == null;
+
             default -> false;
         };
     }

@@ -88,7 +88,12 @@ public final class Reports {
         versions = state.versions;
         versions.onActivation(RuleChange.CAPTURES_BY_EXEC_ID, () -> kept.markUpgrade(state.postings.presentNs()));
         versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
-        versions.onActivation(RuleChange.FEES_WITH_THEIR_FILL, () -> kept.startCharging(state.postings.presentNs()));
+        // A shard with no execution may still have rejected one. Release 0.5.0 overlooked that, and its tags keep their
+        // figures.
+        versions.onActivation(
+                RuleChange.FEES_WITH_THEIR_FILL,
+                () -> kept.startCharging(
+                        state.postings.presentNs(), versions.upgrade().isPresent()));
         unbooked = new Unbooked(state);
         rejectedBefore = new RejectedBefore(state);
         strays = state.strays;

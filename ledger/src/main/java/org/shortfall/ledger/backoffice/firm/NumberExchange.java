@@ -58,8 +58,8 @@ public final class NumberExchange implements Section {
         /** How far this shard had counted its own numbers when it had copied the other's whole set. */
         long copiedAt = NOT_COPIED;
 
-        /** Whether the other may have this shard's lost fills among its own originals, from a fork that was lost too. */
-        boolean mayHaveLostPast;
+        /** Before version 6, a shard that forked during a recovery did not ask the other about the numbers that it saved. */
+        boolean isNotAsked;
 
         boolean isCopied() {
             return copiedAt != NOT_COPIED;
@@ -78,6 +78,8 @@ public final class NumberExchange implements Section {
         this.shard = shard;
         log = state.identities.log();
         state.versions.onActivation(RuleChange.SHARDS_EXCHANGE_NUMBERS, () -> knowOf(shard));
+        state.versions.onActivation(
+                RuleChange.NUMBERS_CHECKED_AFTER_ANY_FORK, () -> peers.forEach(peer -> peer.isNotAsked = false));
     }
 
     /** Whether the shard should be told of so many. */
@@ -184,7 +186,7 @@ public final class NumberExchange implements Section {
     public boolean isUnchecked(int receiver, SharedNumbers message) {
         return message.numbers().length > 0
                 && message.from() < peers.get(receiver - 1).copiedAt
-                && !peers.get(receiver - 1).mayHaveLostPast;
+                && !peers.get(receiver - 1).isNotAsked;
     }
 
     /** This shard's side of that question. It changes nothing. */
@@ -262,7 +264,9 @@ public final class NumberExchange implements Section {
                         kin.recovery = recovery();
                         kin.heard = log.end();
                     });
-            peers.forEach(peer -> peer.mayHaveLostPast = state.recoveries.isOpen());
+            boolean asksNobody =
+                    state.recoveries.isOpen() && !state.versions.has(RuleChange.NUMBERS_CHECKED_AFTER_ANY_FORK);
+            peers.forEach(peer -> peer.isNotAsked = asksNobody);
             dropWhatAllHaveHeard();
         }
     }
@@ -271,7 +275,7 @@ public final class NumberExchange implements Section {
     void onRecovery() {
         log.skipTo(state.progress.entryTimeNs());
         for (Peer peer : peers) {
-            peer.mayHaveLostPast &= !peer.isCopied();
+            peer.isNotAsked &= !peer.isCopied();
             peer.copiedAt = NOT_COPIED;
         }
     }
@@ -294,8 +298,7 @@ public final class NumberExchange implements Section {
     @Override
     public Items freeze() {
         List<long[]> frozen = peers.stream()
-                .map(peer ->
-                        new long[] {peer.taken, peer.heard, peer.copiedAt, peer.mayHaveLostPast ? 1 : 0, peer.recovery})
+                .map(peer -> new long[] {peer.taken, peer.heard, peer.copiedAt, peer.isNotAsked ? 1 : 0, peer.recovery})
                 .toList();
         return Items.of(
                 frozen,
@@ -312,7 +315,7 @@ public final class NumberExchange implements Section {
         peers.getLast().taken = item.varint();
         peers.getLast().heard = item.varint();
         peers.getLast().copiedAt = item.varint();
-        peers.getLast().mayHaveLostPast = item.varint() == 1;
+        peers.getLast().isNotAsked = item.varint() == 1;
         peers.getLast().recovery = item.signed();
     }
 }

@@ -51,7 +51,7 @@ public final class Ownership implements Section {
     /** The latest fork's children that are known to have cast no vote. */
     private volatile List<Integer> unbegun = List.of();
 
-    /** Those whose beginning is on record. Nothing is known of a child that is in neither list. */
+    /** Those whose beginning is on record. Only the snapshot uses it: a child that is in neither list counts as begun too. */
     private volatile List<Integer> begun = List.of();
 
     public Ownership(int shard, Sections state, Effects effects) {
@@ -120,14 +120,12 @@ public final class Ownership implements Section {
         }
     }
 
-    /** It is false once that child's own {@link Fork} has been journaled here. Any thread may call this. */
+    /**
+     * Whether none of that child's nodes can have voted. It is false once the child's own {@link Fork} has been journaled here, and also
+     * where a recovery may have lost that record. Any thread may call this.
+     */
     public boolean isYetToBegin(int child) {
         return unbegun.contains(child);
-    }
-
-    /** Whether that child's nodes may have voted, by this shard's own record. Any thread may call this. */
-    public boolean hasBegun(int child) {
-        return begun.contains(child);
     }
 
     private static List<Integer> with(List<Integer> children, int child) {
@@ -195,7 +193,7 @@ public final class Ownership implements Section {
                     out.bool(false).varint(from.parent).varint(from.position).i64(from.timeNs));
         }
         for (int child : Stream.concat(unbegun.stream(), begun.stream()).toList()) {
-            boolean hasBegun = hasBegun(child);
+            boolean hasBegun = begun.contains(child);
             items.add(out -> out.bool(false).varint(NO_PARENT).varint(child).bool(hasBegun));
         }
         return Items.of(items, Consumer::accept);

@@ -1,0 +1,72 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.stock;
+
+import java.time.LocalDate;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Side;
+import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+
+/** Release 0.4.0 rejected a venue's only report, and an operator booked its trade by hand. The venue sends it again after the upgrade. */
+class UpgradeFromVersion4Test {
+    private static final LocalDate DAY = LocalDate.EPOCH;
+    private static final long TRADED_AT_S = 100;
+
+    private final Desk desk = new Desk(Version.V4, stock("X", 50), account("A", 0));
+
+    @Test
+    void theReportFlagsItsAccountThoughTheShardHadNoExecution() {
+        bookByHand("E1");
+        upgrade();
+
+        desk.send(report("E1"));
+
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
+    }
+
+    @Test
+    void theDaysStatementHoldsItBackUnderAnyName() {
+        bookByHand("as 0.4.0 read it");
+        desk.send(new CutOff("A", 200 * SECOND, true));
+        upgrade();
+
+        desk.send(report("E1"));
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(10);
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.SUSPENSE);
+    }
+
+    private void bookByHand(String execId) {
+        desk.clock(300);
+        long position = desk.rig
+                .apply(new UnbookedReport("venue", DAY, execId, "A", Side.BUY, "", "it can't be read"))
+                .tag()
+                .position();
+        desk.fill("A", "X", 10, "50", TRADED_AT_S);
+        desk.send(new Dismissal("A", position, "ann", "booked by hand"));
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    private void upgrade() {
+        desk.rig.apply(new Activation(Version.V6));
+        ContractDesk.restart(desk);
+    }
+
+    private static Execution report(String execId) {
+        ExecutionId id = new ExecutionId("venue", DAY, execId, "A", Side.BUY);
+        return new Execution(id, "", "X", Quantity.of(10), price("50"), TRADED_AT_S * SECOND);
+    }
+}
