@@ -18,6 +18,10 @@
  *
  * With NEW_DISKS the shard starts as init made it. A node that has not voted, taken an entry or been verified stores no term.
  *
+ * With REPLACEMENT a verified boot may hang in place of stopping, and go on beside its successor. It votes, with the log that it had, for any
+ * peer that has not fenced it. A peer fences it on meeting a later boot, or a peer that has, and only a bad disk forgets that. It does not lead or vouch.
+ * The successor's disk lacks those votes, so it counts as the one bad disk until it is verified.
+ *
  * MARKS and PEER_VOUCHES_UNASKED are rules that the code does not have. journal/bugs/waits-with-two-sites-running.md says why.
  *
  * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
@@ -105,6 +109,19 @@ Term terms[TERMS];
 byte badDisk = NOBODY;
 byte restarts;
 byte promises;
+#ifdef REPLACEMENT
+byte hung = NOBODY;
+byte hungLog;
+byte hungTerm;
+byte hungBoundTo;
+byte fenced; /* a bit for each peer that refuses the hung boot */
+#define HAS_FENCED(p) (fenced & (1 << (p)))
+#ifdef NO_FENCE
+#define TAKES_HUNG(p) (hung != NOBODY && hung != (p))
+#else
+#define TAKES_HUNG(p) (hung != NOBODY && hung != (p) && !HAS_FENCED(p))
+#endif
+#endif
 #ifdef FOUNDING
 bit begun;
 #else
@@ -397,6 +414,9 @@ inline restart(n) {
 inline spoil(n, old) {
     STORE_TERM(n);
     badDisk = n;
+#ifdef REPLACEMENT
+    fenced = fenced & ~(1 << n);
+#endif
     node[n].disk = old;
     node[n].log = old
 }
@@ -442,6 +462,17 @@ inline vouch(n, p) {
 /* n meets p's current boot: it forgets the earlier ones, and hears p's term. */
 inline meet(n, p) {
     node[n].unmet = node[n].unmet & ~(1 << p);
+#ifdef REPLACEMENT
+#ifndef HUNG_TERM_COUNTS
+    /* What n has heard from the hung boot does not count toward its floor. */
+    node[n].unheard = (node[n].unheard && n != hung && p != hung && HAS_FENCED(p) && !MET(n, hung) -> node[n].unheard | (1 << hung) : node[n].unheard);
+#endif
+#ifdef FENCE_NOT_PASSED_ON
+    fenced = (p == hung -> fenced | (1 << n) : fenced);
+#else
+    fenced = (p == hung || (n != hung && HAS_FENCED(p)) -> fenced | (1 << n) : fenced);
+#endif
+#endif
     for (u : 1 .. TERMS) {
 #ifndef OLD_BOOT_REMEMBERED
         if
@@ -581,6 +612,13 @@ active [3] proctype Machine() {
     do
     :: d_step { node[ME].disk != node[ME].log -> node[ME].disk = node[ME].log; settle() }
     :: d_step { MAY_RESTART -> restart(ME) }
+#ifdef REPLACEMENT
+    :: d_step { MAY_RESTART && hung == NOBODY && badDisk == NOBODY && node[ME].verified && !node[ME].pledged ->
+            hung = ME; badDisk = ME; hungLog = node[ME].disk; hungTerm = node[ME].term; hungBoundTo = node[ME].boundTo; restart(ME) }
+    /* A boot that starts may hear the hung one in place of its successor. */
+    :: d_step { TAKES_HUNG(ME) && (node[ME].unheard & (1 << hung)) ->
+            enter(ME, hungTerm); node[ME].spent = true; node[ME].unheard = node[ME].unheard & ~(1 << hung); settle() }
+#endif
     :: d_step { !MET(ME, NEXT) ->
 #ifndef PLEDGE_OUTLIVES_CANDIDATE
             honourPledge(ME, NEXT); honourPledge(NEXT, ME);
@@ -650,6 +688,11 @@ active [3 * TERMS] proctype InTerm() {
     do
     :: d_step { FREE_IN(ME, T) && MAY_BACK(ME, NEXT) && MAY_STAND(NEXT) -> vote(ME, NEXT, T) }
     :: d_step { FREE_IN(ME, T) && MAY_BACK(ME, OTHER) && MAY_STAND(OTHER) -> vote(ME, OTHER, T) }
+#ifdef REPLACEMENT
+    :: d_step { TAKES_HUNG(ME) && T > hungTerm && MAY_GET_VOTES(ME) && (hungBoundTo == NOBODY || hungBoundTo == ME) &&
+            TERM(T).at[hung].voteFor == NOBODY ->
+            hungTerm = T; TERM(T).at[hung].voteFor = ME; TERM(T).at[hung].voteLog = hungLog; TERM(T).at[hung].voteVerified = true; settle() }
+#endif
     :: d_step { MAY_PLEDGE(NEXT) -> pledge(ME, NEXT, T) }
     :: d_step { MAY_PLEDGE(OTHER) -> pledge(ME, OTHER, T) }
     :: d_step { node[ME].pledged == T -> enter(ME, T); settle() }

@@ -37,7 +37,7 @@ final class Fencing {
     /** By peer, the incarnation of this member that its last greeting confirmed. */
     private final Incarnation[] confirmed = new Incarnation[Settings.VOTERS];
 
-    /** The members whose entry in {@link #latest} is still the one that this boot found on its disk. */
+    /** The members whose entry in {@link #latest} rests on a disk alone, which may be from a history that was lost. */
     private final BitSet fromDisk = new BitSet();
 
     private final BitSet ofOtherHistory = new BitSet();
@@ -102,8 +102,13 @@ final class Fencing {
             return false;
         }
         if (said.settled() && said.logEra() == logEra()) {
+            // A delayed greeting from a dead boot may have a number that no disk kept, and that has been given out
+            // again.
             Incarnation own = said.latest(self);
-            isReplaced |= isSettled() && own.boot() != ownBoot && own.isAfter(latest[self]);
+            isReplaced |= isSettled()
+                    && own.boot() != ownBoot
+                    && own.number() > latest[self].number()
+                    && !latest[peer].isAfter(said.latest(peer));
         } else if (said.settled() && hello.trust() != Trust.DAMAGED && (!isSettled() || said.logEra() > logEra())) {
             // A recovery may have lost the numbers that this voter knows, and given out lower ones since.
             forgetNumbers(isSettled() ? peer : Sequencer.NOBODY);
@@ -138,10 +143,7 @@ final class Fencing {
         // A replacement has no data of its own, and waits for its peers' disks. An ordinary restart does not, as one
         // may hang.
         confirmed[peer] = said.synced() || standing.trust() != Trust.DAMAGED ? own : Incarnation.NONE;
-        if (said.settled() && (said.logEra() == logEra() || !isSettled())) {
-            int third = 0 + 1 + 2 - self - peer;
-            raise(third, said.latest(third));
-        }
+        learnOfThird(peer, said);
         if (recoveries.learn(said.fences().recoveries(), said.logEra(), hello.trust() == Trust.VERIFIED, logEra())) {
             save();
         }
@@ -195,6 +197,18 @@ final class Fencing {
         return ofOtherHistory.get(peer);
     }
 
+    /** A voter that has lost its numbers must have them back before it settles, even from a peer that has only its disk to go by. */
+    private void learnOfThird(int peer, Provenance said) {
+        int third = 0 + 1 + 2 - self - peer;
+        boolean isSameEra = said.logEra() == logEra();
+        boolean takes =
+                said.settled() ? isSameEra || !isSettled() : !isSettled() && (isSameEra || log.lastIndex() == 0);
+        if (takes && said.latest(third).isAfter(latest[third])) {
+            raise(third, said.latest(third));
+            fromDisk.set(third, !said.settled());
+        }
+    }
+
     private boolean isSettled() {
         return standing.floorKnown() && !owesStep;
     }
@@ -203,7 +217,7 @@ final class Fencing {
         return Eras.of(log.end().term());
     }
 
-    /** Forgets what the disk said of the peers, and all that is known of {@code member}, if that is one. */
+    /** Forgets what a disk said of the peers, and all that is known of {@code member}, if that is one. */
     private void forgetNumbers(int member) {
         for (int peer = 0; peer < Settings.VOTERS; peer++) {
             if (peer != self && (fromDisk.get(peer) || peer == member)) {
@@ -215,6 +229,10 @@ final class Fencing {
 
     private void raise(int member, Incarnation incarnation) {
         if (incarnation.isAfter(latest[member])) {
+            if (incarnation.boot() != latest[member].boot()) {
+                // A boot that has been replaced does not know the terms in which its successor voted.
+                confirmed[member] = Incarnation.NONE;
+            }
             latest[member] = incarnation;
             fromDisk.clear(member);
             save();

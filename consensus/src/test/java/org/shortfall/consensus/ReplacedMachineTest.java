@@ -61,6 +61,7 @@ class ReplacedMachineTest {
         cluster.network.cut(A, B);
         cluster.restartWith(C, SimDisk.empty());
         cluster.runMs(1000);
+        assertThat(cluster.status(C).verified()).isFalse();
         cluster.network.heal();
         cluster.wake(successor);
 
