@@ -8,6 +8,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [write-path.md](write-path.md): Which node acknowledges a fill.
 - [failover.md](failover.md): How a failover takes two far round trips.
 - [restart-rule.md](restart-rule.md): Why a node that restarts must be verified by its peers.
+- [fencing.md](fencing.md): Turning away a replaced process, an old folder and another history's disk.
 - [pair-rule.md](pair-rule.md): How two sites go on while the third is dark.
 - [detours.md](detours.md): Reaching a peer by way of the third site.
 - [rolling-restart.md](rolling-restart.md): When a restarted node calls itself ready.

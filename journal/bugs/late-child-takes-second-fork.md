@@ -8,3 +8,5 @@
 - **Cost:** A late node copies what it lacks of the fill index from another site. A dark site delays the others' first fetch by up to 3 s.
 - **Left:** If neither peer serves at that moment, the node sees just what it sees at a true beginning. The dispute then loses nothing, and ends once that node is stopped and emptied.
   `faults/operator/late_child_while_peers_are_down` shows it. Letting its two peers outvote it with no earlier hash in common would let [a copy pass for a second opinion](../disputes.md#whose-hash-counts).
+
+What this note leaves open was dealt with in [a later release](../fencing.md).

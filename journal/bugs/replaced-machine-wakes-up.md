@@ -17,3 +17,5 @@
 - **Cost:** none.
 - **Left:** a node that starts while the old machine is awake may meet that one first. It then keeps to it and turns the new one away, until it or the new one is restarted. And an old boot that never heard a node at all passes there for a later one, for which `norIfThisNodeHasStartedSince` is expected to fail. Either can still lose fills.
   Boots have no order: the new disk is empty, and clocks may be wrong. Journaling each verified boot would give them one. That changes how votes and copies are counted, the snapshots and the model, and was not tried.
+
+What this note leaves open was dealt with in [a later release](../fencing.md).

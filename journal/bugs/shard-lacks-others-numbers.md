@@ -29,3 +29,5 @@ These were weighed, and not built:
 | Keep a shard's own numbers apart from those it has heard | Settled ranges mix the two, and are what keeps the set small |
 | Log each duplicate again | It tells only of fills that happen to be sent again, and costs every repeat |
 | Flag every answer until the copy | The flag would end with the number still unnoticed, and would fall on every account at each new cluster's start and each reshard |
+
+From version 6 that shard asks too. Its lost fills can then be flagged falsely, which is the lesser fault after a disaster.

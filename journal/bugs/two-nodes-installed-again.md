@@ -35,3 +35,5 @@ The present fix stores the term in the write that the vote makes anyway, and cha
 | A new bit in the pre-vote, so that only two new disks together count as damaged | Seed 215 still never healed. A late node and one copy from before the first election are just such a pair, and only one disk is bad. The three nodes can't tell the two cases apart |
 | Taking a parent that has no record for one whose child has begun | Only weighed. Every reshard during an open recovery would then need a recovery of the child |
 | Naming each node in the parent's journal before it first votes | Only weighed. It has the same gaps in the parent's record, and a late node could not join while the parent is down, which `onceItHasBegunItNeedsNoParent` requires |
+
+What this note leaves open was dealt with in [a later release](../fencing.md).

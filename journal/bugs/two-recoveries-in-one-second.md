@@ -11,3 +11,5 @@
   A longer id beside the term would change the journal, the snapshots and every vote, and was not tried. `RecoveryTest.norOfASecondThatAlsoDrawsTheSameBits` makes both draw the same, and is expected to fail.
 - **Tried:** beginning each era at a random one of its first 524,288 terms, which needs no new format. With the 11 bits drawn alike, all of 20 seeds still failed: the checker found a term that was led twice in 11, and in 9 a follower stopped because the leader's log differed from its own.
   The two histories still share an era, and that alone says whether a log must be compared with the leader's.
+
+What this note leaves open was dealt with in [a later release](../fencing.md).

@@ -11,3 +11,5 @@
 - **Tried and dropped:** Flagging at any node. `UpgradeIT` failed, as a late report of an old trade at the same node was flagged.
 - **Cost:** Version 4 kept no time of a Logout, so after one the time of the upgrade counts, and trades from between the two are flagged though they are right.
 - **Left:** A shard that had no execution at the upgrade keeps no time of it, and checks nothing: `soMayAShardsOnlyReport` is expected to fail. Only the rule by time finds a trade that this release reads under another name or account, or whose doubt is not among the last 100,000 closed. Nothing finds such a bust or correction.
+
+What this note leaves open was dealt with in [a later release](../fencing.md).
