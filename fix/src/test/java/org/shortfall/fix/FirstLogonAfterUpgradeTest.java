@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dismissal;
@@ -219,9 +218,6 @@ class FirstLogonAfterUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard that had no execution keeps no time of its upgrade, and so checks no report",
-            withExceptions = AssertionError.class)
     void soMayAShardsOnlyReport() {
         trade(false);
         dismiss(reject("E1", Side.BUY, DAY));
