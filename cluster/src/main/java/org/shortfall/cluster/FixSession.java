@@ -1,5 +1,6 @@
 package org.shortfall.cluster;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -300,7 +301,20 @@ public record FixSession(
             Checks.require(
                     seen.add(label),
                     label + " is listed twice. A second copy needs another sender_comp_id or target_comp_id");
+            for (FixSession other : sessions) {
+                Checks.require(
+                        !session.isCopiedBy(other) || session.accountsOfCopy(sessions).equals(other.accountsOfCopy(sessions)),
+                        "copies %s and %s of FIX source %s list different accounts, but each copy must carry every report. Sessions that carry different trades belong to one copy"
+                                .formatted(session.copyName(), other.copyName(), session.source));
+            }
         }
+    }
+
+    private Set<String> accountsOfCopy(List<FixSession> sessions) {
+        return sessions.stream()
+                .filter(each -> each.source.equals(source) && !isCopiedBy(each))
+                .flatMap(each -> requireNonNullElse(each.accounts, List.of("*")).stream())
+                .collect(Collectors.toSet());
     }
 
     void requireDialersAmong(List<NodeConfig> nodes) {

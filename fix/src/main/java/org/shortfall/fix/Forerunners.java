@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.OptionalInt;
 import static java.util.Comparator.comparingInt;
 
 import java.util.HashSet;
@@ -62,6 +63,9 @@ final class Forerunners {
 
     /** A resent report has shown whose numbering it goes on with, though that may not be the basis's. */
     private boolean isProved;
+
+    /** The numbers of their last reports that need not be asked for again. */
+    private final Set<Integer> checked = new HashSet<>();
 
     /** Those whose Logon had a number under which a report has come. */
     private final Set<Long> reused = new HashSet<>();
@@ -175,6 +179,27 @@ final class Forerunners {
                 .forEach(each -> reused.add(each.connection));
         isProved |= earlier.stream().anyMatch(each -> each.bookmark.landmark().equals(report));
         takeUp(each -> each.bookmark.landmark().equals(report));
+    }
+
+    /**
+     * The number of the last report of an open connection that nothing has accounted for, as when a shard that was down knew of it
+     * and the basis did not. If that report comes again, the connection was of this numbering.
+     */
+    OptionalInt nextToCheck() {
+        return earlier.stream()
+                .filter(each -> each.isOpen() && !continued.contains(each.connection) && each.bookmark.next() <= logonNumber)
+                .map(each -> each.bookmark.landmark())
+                .filter(last -> last.isKnown() && !checked.contains(last.number()))
+                .mapToInt(Landmark::number)
+                .findFirst();
+    }
+
+    /** The counterparty has answered for these numbers, or will not. {@code to} is exclusive. */
+    void onChecked(int first, int to) {
+        earlier.stream()
+                .map(each -> each.bookmark.landmark().number())
+                .filter(number -> first <= number && number < to)
+                .forEach(checked::add);
     }
 
     /** Whether the shards will open a gap for the connection that the Logon seems to go on from, unless another copy stood in for it. */

@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.OptionalInt;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ final class Link {
     private long wholeNs;
     private OptionalLong provedNs = OptionalLong.empty();
     private boolean hasToldLoss;
+    private boolean hasCheckedEarlier;
 
     /** What the shards have said of dismissals, on another thread. */
     private final Queue<Integer> writeOffs = new ConcurrentLinkedQueue<>();
@@ -184,6 +186,9 @@ final class Link {
     }
 
     private void takeNumbered(FixEnvelope message, boolean isResent) {
+        if (isResent) {
+            forerunners.onChecked(message.number(), Math.max(message.number() + 1, message.number(NewSeqNo.FIELD)));
+        }
         if (!message.isAdmin()) {
             Landmark mark = new Landmark(message);
             if (isResent && mark.isKnown()) {
@@ -235,8 +240,8 @@ final class Link {
      */
     Optional<Request> askOrAnswer() {
         long nowNs = nowNs();
-        Optional<Request> due = resends.due(numbering.wanted(), nowNs);
-        if (numbering.wanted().isEmpty() && !reported.isLast() && pulse.takeProd(nowNs)) {
+        Optional<Request> due = resends.due(wanted(), nowNs);
+        if (wanted().isEmpty() && !reported.isLast() && pulse.takeProd(nowNs)) {
             due = Optional.of(new Request(latestLogon, latestLogon));
         }
         due.ifPresent(numbering::onAsked);
@@ -322,6 +327,7 @@ final class Link {
             return;
         }
         numbering.assumeUnchanged();
+        hasCheckedEarlier = true;
         provedNs = pulse.provedNs().isPresent() ? pulse.provedNs() : provedNs;
     }
 
@@ -380,8 +386,18 @@ final class Link {
         return numbering.hasGap() ? numbering.firstOwed() : Integer.MAX_VALUE;
     }
 
+    private Optional<Request> wanted() {
+        return numbering.wanted().or(() -> hasCheckedEarlier ? Optional.empty() : checkOfEarlier());
+    }
+
+    private Optional<Request> checkOfEarlier() {
+        OptionalInt number = forerunners.nextToCheck();
+        hasCheckedEarlier = number.isEmpty();
+        return hasCheckedEarlier ? Optional.empty() : Optional.of(new Request(number.getAsInt(), number.getAsInt()));
+    }
+
     private boolean isAwaitingResend(long nowNs) {
-        return numbering.wanted().isPresent() && resends.unansweredFor(nowNs).compareTo(Resends.PATIENCE) <= 0;
+        return wanted().isPresent() && resends.unansweredFor(nowNs).compareTo(Resends.PATIENCE) <= 0;
     }
 
     private boolean isCaughtUp(long nowNs) {
