@@ -36,6 +36,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [text-identities.md](text-identities.md): Identities that are text, with busts and corrections.
 - [identity-store.md](identity-store.md): A day of text identities on disk, and why not RocksDB.
 - [fix-reports.md](fix-reports.md): What a FIX report means.
+- [declared-sessions.md](declared-sessions.md): A FIX session states its hours, accounts, copy and resends, in place of four guesses.
 - [fix-sessions.md](fix-sessions.md): Who keeps a FIX counterparty's sequence numbers.
 - [silent-sessions.md](silent-sessions.md): How the survivors flag a drop copy that died with its site.
 - [csv-loading.md](csv-loading.md): Loading a large file, or none of it.

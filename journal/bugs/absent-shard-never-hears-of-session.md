@@ -10,3 +10,5 @@
   shard 1 is the one that is down.
 - **Cost:** With several shards, each node asks each shard once a second for each session. The shard that returns is unflagged for 2 or 3 s.
 - **Open:** A tester's recorder met that cost, and `faults/fix/returning_shard_misses_a_logon.py` shows it: 100,000 for 110,000, fresh, for a quarter of a second. A returning shard could flag its answers until it has compared its sessions once. That was not tried.
+
+**Since fixed:** [the returning shard is stale meanwhile](../declared-sessions.md). `ShardsTest` has replaced the script.

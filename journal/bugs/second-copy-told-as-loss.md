@@ -9,3 +9,5 @@
 - **Tried and dropped:** Leaving that judgement to the shards. The false flag went, and `aShardThatWasDownForAllOfAConnectionHearsOfItsLoss` failed: that shard's accounts lacked fills with no flag.
   Not tried: holding the judgement for some seconds, until the first copy has shown that it is alive.
 - **Cost:** Nothing.
+
+**Since fixed:** each copy is now [a session of its own](../declared-sessions.md). `SecondCopyTest` has replaced the scripts and the expected failure.

@@ -27,3 +27,5 @@ Seeds 1000 to 2999 pass with both, in the three conducts and with spreads.
   It was dropped because it only narrows the window, and shifts the timing of every session. Seed 202144 passes with it too, so a passing seed proves little.
   Closing the window takes the report's fingerprint in the same input as its fill.
 - **The false `reset-`.** Not tried. Its cause is read from the trace and the code.
+
+**Since fixed:** the old next number, the reset at another node and the first report in no bookmark. See [declared sessions](../declared-sessions.md).

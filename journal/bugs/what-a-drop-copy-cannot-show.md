@@ -14,3 +14,5 @@ For each, two worlds give the cluster the same inputs, and need different answer
 | So does a dialled connection that dies just after it begins a new numbering, if the next Logon is past the old one's numbers | The next Logon goes on with that numbering | It is of a third, and the dead connection's fills are gone. No report of the second was saved to tell by | `TakingUpTest` |
 
 In the last three, the only other answer is a lost fill with no flag.
+
+A session now [declares](../declared-sessions.md) its hours and accounts, which tells the two worlds apart for the venue that never logs on, the gap that flags every account, and the node that is killed while it dials at night.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes those that dial. Most counterparties admit one at a time, and the others keep trying
  * @param passwordFile the password is kept apart, since clients are given the cluster's configuration
- * @param resetOnLogon whether each Logon starts a new numbering, which gives up whatever was sent meanwhile
+ * @param resetOnLogon whether each Logon starts a new sequence, which gives up whatever was sent meanwhile
  * @param caFile the authorities to trust, in PEM, if not the JDK's
  * @param certificateFile the client's certificate, in PEM, if the counterparty asks for one
  * @param tags more fields. A header's field goes in every message, and any other in the Logon

@@ -8,7 +8,7 @@ import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionCopy;
 
 /**
- * How far a session has read the counterparty's numbering. One that lags only causes repeats.
+ * How far a session has read the counterparty's sequence. One that lags only causes repeats.
  *
  * @param firstMissing every message before it has arrived
  * @param next one past the highest number seen
@@ -70,7 +70,7 @@ record Bookmark(
     }
 
     /**
-     * The last report received. While the counterparty still has it under that number, the numbering is the same.
+     * The last report received. While the counterparty still has it under that number, the sequence is the same.
      * Every report becomes the landmark and few are ever compared, so the fingerprint is worked out on demand.
      */
     static final class Landmark {

@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Optional;
-import org.shortfall.fix.Numbering.Request;
+import org.shortfall.fix.InboundSequence.Request;
 import quickfix.Message;
 import quickfix.Session;
 import quickfix.SessionID;

@@ -19,7 +19,7 @@ final class EngineSettings {
 
     /**
      * A session is never refused for a field that it does not need, or for having waited in a queue. Incoming numbers are
-     * checked by {@link Numbering}.
+     * checked by {@link InboundSequence}.
      */
     private static final List<String> CHECKS_LEFT_OUT = List.of(
             Session.SETTING_VALIDATE_SEQUENCE_NUMBERS,

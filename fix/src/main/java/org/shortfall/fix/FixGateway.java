@@ -43,7 +43,7 @@ public final class FixGateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
     private static final int MOST_UNHANDLED_MESSAGES = 4096;
     private static final long TICK_MS = 50;
-    private static final long HEARSAY_MS = 1000;
+    private static final long RELAY_MS = 1000;
 
     /** A stop waits this long to tell the cluster how far its sessions came, which spares their next node a resend. */
     private static final long LAST_WORD_MS = 1000;
@@ -185,8 +185,8 @@ public final class FixGateway implements AutoCloseable {
         if (folder.config().shardCount() > 1) {
             for (FixSession session : folder.config().fixSessions()) {
                 repeat(
-                        new Hearsay(new CopyFinder(session, shards(), Scheduler.SYSTEM), shards(), node.shard())::tick,
-                        HEARSAY_MS);
+                        new SessionStateRelay(new CopyFinder(session, shards(), Scheduler.SYSTEM), shards(), node.shard())::tick,
+                        RELAY_MS);
             }
         }
     }

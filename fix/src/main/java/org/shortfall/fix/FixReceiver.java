@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.fix.Forerunners.Earlier;
+import org.shortfall.fix.PriorConnections.Earlier;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.slf4j.Logger;
@@ -139,7 +139,7 @@ final class FixReceiver {
 
     /** Returns whether there is a link. */
     private boolean askOrAnswer() {
-        Optional<Numbering.Request> due;
+        Optional<InboundSequence.Request> due;
         Queue<Runnable> replies;
         synchronized (this) {
             if (link == null || !link.from.isOpen()) {

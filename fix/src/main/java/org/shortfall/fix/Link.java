@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Bookmark.Landmark;
-import org.shortfall.fix.Forerunners.Earlier;
-import org.shortfall.fix.Numbering.Request;
+import org.shortfall.fix.PriorConnections.Earlier;
+import org.shortfall.fix.InboundSequence.Request;
 import org.shortfall.model.Limits;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress.State;
@@ -64,8 +64,8 @@ final class Link {
     private final long connection;
     private final Parts parts;
     private final String sender;
-    private final Forerunners forerunners;
-    private final Numbering numbering;
+    private final PriorConnections prior;
+    private final InboundSequence sequence;
     private final EarlyMessages early;
     private final Pulse pulse;
     private final int logonNumber;
@@ -104,7 +104,7 @@ final class Link {
         sender = parts.config.senderCompId();
         FixEnvelope logon = handshake.held.getFirst();
         boolean reset = logon.flag(ResetSeqNumFlag.FIELD);
-        forerunners = new Forerunners(
+        prior = new PriorConnections(
                 earlier,
                 logon.number(),
                 reset,
@@ -112,10 +112,10 @@ final class Link {
         early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message, from.clearance())));
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
-        numbering =
-                new Numbering(forerunners.start(), parts.config.isKnownToResend(), parts.unreadable, new Findings());
+        sequence =
+                new InboundSequence(prior.start(), parts.config.isKnownToResend(), parts.unreadable, new Findings());
         latestLogon = logon.number();
-        numbering.onLogon(logon.number(), reset, false);
+        sequence.onLogon(logon.number(), reset, false);
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
         send(reported);
@@ -123,21 +123,21 @@ final class Link {
 
     /** Whether it is a copy of a message that has come before. */
     boolean isResent(FixEnvelope message) {
-        return message.number() < numbering.next() && message.flag(PossDupFlag.FIELD);
+        return message.number() < sequence.next() && message.flag(PossDupFlag.FIELD);
     }
 
     void onGarbled(int number) {
         pulse.onMessage(nowNs());
-        numbering.onGarbled(number);
+        sequence.onGarbled(number);
     }
 
     void onTooLong() {
-        numbering.onTooLong();
+        sequence.onTooLong();
     }
 
     /** The message has been dealt with, and only its number is of interest. */
     void onAdmin(int number) {
-        numbering.onAdmin(number);
+        sequence.onAdmin(number);
     }
 
     void take(FixEnvelope message) {
@@ -151,15 +151,15 @@ final class Link {
             resends = new Resends();
             unanswered.clear();
             latestLogon = message.number();
-            numbering.onLogon(message.number(), message.flag(ResetSeqNumFlag.FIELD), true);
+            sequence.onLogon(message.number(), message.flag(ResetSeqNumFlag.FIELD), true);
             from.pass(message.text());
         } else if (message.type().equals(MsgType.SEQUENCE_RESET) && !message.flag(GapFillFlag.FIELD)) {
-            if (!numbering.onReset(message.number(), Math.max(1, message.number(NewSeqNo.FIELD)))) {
+            if (!sequence.onReset(message.number(), Math.max(1, message.number(NewSeqNo.FIELD)))) {
                 rejectLowering(message);
             }
         } else {
-            int expected = numbering.next();
-            boolean isTooLow = numbering.has(message.number()) && !isResent;
+            int expected = sequence.next();
+            boolean isTooLow = sequence.has(message.number()) && !isResent;
             takeNumbered(message, isResent);
             if (isTooLow) {
                 endForLowNumber(expected, message.number());
@@ -169,7 +169,7 @@ final class Link {
 
     private void rejectLowering(FixEnvelope reset) {
         String reason = "NewSeqNo %s would lower the sequence number, which is %d"
-                .formatted(reset.number(NewSeqNo.FIELD), numbering.next());
+                .formatted(reset.number(NewSeqNo.FIELD), sequence.next());
         LOG.warn("{} sent a SequenceReset that is rejected: {}", sender, reason);
         replies.add(() -> parts.engine.rejectValue(reset, NewSeqNo.FIELD, reason));
     }
@@ -187,29 +187,29 @@ final class Link {
 
     private void takeNumbered(FixEnvelope message, boolean isResent) {
         if (isResent) {
-            forerunners.onChecked(message.number(), Math.max(message.number() + 1, message.number(NewSeqNo.FIELD)));
+            prior.onChecked(message.number(), Math.max(message.number() + 1, message.number(NewSeqNo.FIELD)));
         }
         if (!message.isAdmin()) {
             Landmark mark = new Landmark(message);
             if (isResent && mark.isKnown()) {
-                forerunners.onResent(mark);
+                prior.onResent(mark);
             }
             if (mark.isKnown() && reported.bookmark().fingerprint() == 0) {
                 firstReport.close(nowNs());
             }
-            if (numbering.onApplication(mark)) {
+            if (sequence.onApplication(mark)) {
                 early.add(message);
             }
         } else if (message.type().equals(MsgType.SEQUENCE_RESET)) {
-            boolean lowers = message.number() == numbering.next() && message.number(NewSeqNo.FIELD) <= message.number();
-            numbering.onGapFill(message.number(), message.number(NewSeqNo.FIELD));
+            boolean lowers = message.number() == sequence.next() && message.number(NewSeqNo.FIELD) <= message.number();
+            sequence.onGapFill(message.number(), message.number(NewSeqNo.FIELD));
             if (lowers) {
                 rejectLowering(message);
             }
         } else {
-            numbering.onAdmin(message.number());
+            sequence.onAdmin(message.number());
             if (isResent) {
-                forerunners.onNoReports(message.number(), message.number() + 1);
+                prior.onNoReports(message.number(), message.number() + 1);
             } else {
                 takeAdmin(message);
             }
@@ -235,7 +235,7 @@ final class Link {
     }
 
     /**
-     * Follows each message, and returns what to ask for. A counterparty that ignores the check of its numbering is still
+     * Follows each message, and returns what to ask for. A counterparty that ignores the check of its sequence is still
      * answered. One that leaves a gap is not.
      */
     Optional<Request> askOrAnswer() {
@@ -244,12 +244,12 @@ final class Link {
         if (wanted().isEmpty() && !reported.isLast() && pulse.takeProd(nowNs)) {
             due = Optional.of(new Request(latestLogon, latestLogon));
         }
-        due.ifPresent(numbering::onAsked);
-        if (firstReport.needsBookmark() && numbering.bookmark().landmark().isKnown()) {
+        due.ifPresent(sequence::onAsked);
+        if (firstReport.needsBookmark() && sequence.bookmark().landmark().isKnown()) {
             report(reported.state());
             firstReport.onBookmarkSent(told);
         }
-        int heldFrom = isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE;
+        int heldFrom = isAwaitingResend(nowNs) ? sequence.firstOwed() : Integer.MAX_VALUE;
         early.releaseBefore(firstReport.isClosed(nowNs) ? 0 : heldFrom, firstMissing());
         if (!unanswered.isEmpty() && !isEnding && isCaughtUp(nowNs)) {
             prove(nowNs);
@@ -266,7 +266,7 @@ final class Link {
     private void answer(FixEnvelope question) {
         boolean isLogout = question.type().equals(MsgType.LOGOUT);
         if (isLogout) {
-            numbering.onLogout();
+            sequence.onLogout();
         }
         report(isLogout ? State.LOGGED_OUT : State.LOGGED_ON);
         CompletableFuture<?> known = isLogout ? told.thenCompose(Reporter.Told::everywhere) : whenTold();
@@ -278,12 +278,12 @@ final class Link {
     /** Called many times a second, after {@link #askOrAnswer}. Returns the TestReqID of a probe that is due. */
     Optional<String> tick() {
         for (Integer before; (before = writeOffs.poll()) != null; ) {
-            if (before > 0 && before <= numbering.next()) {
-                numbering.writeOff(before);
+            if (before > 0 && before <= sequence.next()) {
+                sequence.writeOff(before);
             }
         }
         long nowNs = nowNs();
-        wholeNs = numbering.hasGap() ? wholeNs : nowNs;
+        wholeNs = sequence.hasGap() ? wholeNs : nowNs;
         if (isCaughtUp(nowNs)) {
             prove(nowNs);
         }
@@ -291,7 +291,7 @@ final class Link {
         boolean isDue = state != reported.state()
                 || nowNs - reported.madeNs() > REPORT_AFTER_NS
                 || hasNewProof()
-                || (numbering.hasDropped() && reported.bookmark().dropped().isEmpty());
+                || (sequence.hasDropped() && reported.bookmark().dropped().isEmpty());
         if (isDue && told.isDone()) {
             report(state);
             if (state == State.MISSING_MESSAGES) {
@@ -322,11 +322,11 @@ final class Link {
     private void prove(long nowNs) {
         // A connection that has died has not ignored the check, which the next one must make again.
         if (pulse.answersProbes()
-                && numbering.lacksProof()
+                && sequence.lacksProof()
                 && pulse.silentFor(nowNs).compareTo(Resends.PATIENCE.dividedBy(2)) > 0) {
             return;
         }
-        numbering.assumeUnchanged();
+        sequence.assumeUnchanged();
         hasCheckedEarlier = true;
         provedNs = pulse.provedNs().isPresent() ? pulse.provedNs() : provedNs;
     }
@@ -336,7 +336,7 @@ final class Link {
         // An amendment that still waits is past the bookmark, so it is asked for again.
         early.releaseBefore(Integer.MAX_VALUE, firstMissing());
         report(State.DROPPED);
-        return new Earlier(connection, true, bookmark().loggedOut(), bookmark(), forerunners.continued(), logonNumber);
+        return new Earlier(connection, true, bookmark().loggedOut(), bookmark(), prior.continued(), logonNumber);
     }
 
     /** Completes once a shard has the latest report. */
@@ -357,7 +357,7 @@ final class Link {
                 serial,
                 state,
                 bookmark().toJournaled(),
-                forerunners.continued(),
+                prior.continued(),
                 nowNs(),
                 pulse.heardNs(),
                 provedNs,
@@ -365,7 +365,7 @@ final class Link {
     }
 
     private Bookmark bookmark() {
-        return numbering.bookmark().before(early.first()).answeringProbes(pulse.answersProbes());
+        return sequence.bookmark().before(early.first()).answeringProbes(pulse.answersProbes());
     }
 
     private void send(Status status) {
@@ -383,15 +383,15 @@ final class Link {
     }
 
     private int firstMissing() {
-        return numbering.hasGap() ? numbering.firstOwed() : Integer.MAX_VALUE;
+        return sequence.hasGap() ? sequence.firstOwed() : Integer.MAX_VALUE;
     }
 
     private Optional<Request> wanted() {
-        return numbering.wanted().or(() -> hasCheckedEarlier ? Optional.empty() : checkOfEarlier());
+        return sequence.wanted().or(() -> hasCheckedEarlier ? Optional.empty() : checkOfEarlier());
     }
 
     private Optional<Request> checkOfEarlier() {
-        OptionalInt number = forerunners.nextToCheck();
+        OptionalInt number = prior.nextToCheck();
         hasCheckedEarlier = number.isEmpty();
         return hasCheckedEarlier ? Optional.empty() : Optional.of(new Request(number.getAsInt(), number.getAsInt()));
     }
@@ -401,7 +401,7 @@ final class Link {
     }
 
     private boolean isCaughtUp(long nowNs) {
-        return !isAwaitingResend(nowNs) && !numbering.hasGap() && !firstReport.holdsReports();
+        return !isAwaitingResend(nowNs) && !sequence.hasGap() && !firstReport.holdsReports();
     }
 
     Duration silentFor() {
@@ -411,54 +411,54 @@ final class Link {
     FixHealth health() {
         long nowNs = nowNs();
         String source = parts.config.source();
-        String gap = numbering.hasGap() ? "there is a gap of " + Numbering.messages(numbering.missingCount()) : "";
-        if (numbering.hasGap() && resends.unansweredFor(nowNs).compareTo(STUCK_AFTER) > 0) {
+        String gap = sequence.hasGap() ? "there is a gap of " + InboundSequence.messages(sequence.missingCount()) : "";
+        if (sequence.hasGap() && resends.unansweredFor(nowNs).compareTo(STUCK_AFTER) > 0) {
             return new FixHealth(source, FixHealth.State.STUCK, gap + ", and the counterparty does not resend it");
         }
-        return !numbering.hasGap() && pulse.unprovedFor(nowNs).compareTo(STUCK_AFTER) > 0
+        return !sequence.hasGap() && pulse.unprovedFor(nowNs).compareTo(STUCK_AFTER) > 0
                 ? new FixHealth(
                         source, FixHealth.State.STUCK, "the counterparty has stopped answering, or is far behind")
                 : new FixHealth(source, FixHealth.State.BOOKING, gap);
     }
 
-    private final class Findings implements Numbering.Listener {
+    private final class Findings implements InboundSequence.Listener {
         @Override
-        public void onSameNumbering() {
-            forerunners.onSameNumbering();
+        public void onSameSequence() {
+            prior.onSameSequence();
         }
 
         @Override
-        public void onNewNumbering() {
-            forerunners.onNewNumbering();
+        public void onNewSequence() {
+            prior.onNewSequence();
             parts.store.forgetSent();
             parts.counts.add(parts.config, Incident.NEW_NUMBERING);
-            LOG.info("{} has begun a new numbering", sender);
+            LOG.info("{} has begun a new sequence", sender);
         }
 
         @Override
-        public boolean isKnownNumbering() {
-            return forerunners.isProved();
+        public boolean isKnownSequence() {
+            return prior.isProved();
         }
 
         @Override
         public void onSkipped(int count, int first, int to) {
-            forerunners.onNoReports(first, to);
+            prior.onNoReports(first, to);
             parts.counts.add(parts.config, Incident.GAP_FILL);
-            LOG.warn("{} skips {} that never arrived", sender, Numbering.messages(count));
+            LOG.warn("{} skips {} that never arrived", sender, InboundSequence.messages(count));
         }
 
         @Override
         public void onEarlierLoss(int number, String cause) {
-            if (forerunners.takeLoss()) {
+            if (prior.takeLoss()) {
                 onLoss(number, cause);
             }
         }
 
         @Override
         public void onUnprovenLogon(int number, String cause) {
-            if (!forerunners.isBasisLeftToShards()) {
+            if (!prior.isBasisLeftToShards()) {
                 onLoss(number, cause);
-                forerunners.onSameNumbering();
+                prior.onSameSequence();
             }
         }
 

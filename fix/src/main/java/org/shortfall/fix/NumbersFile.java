@@ -88,7 +88,7 @@ class NumbersFile {
         }
     }
 
-    /** They name no report to check the numbering by, and a whole resend could reach past the kept trade dates. */
+    /** They name no report to check the sequence by, and a whole resend could reach past the kept trade dates. */
     private Content readEngineFiles() throws IOException {
         int next = readEngineNumber("targetseqnums");
         return new Content(readEngineNumber("senderseqnums"), new Bookmark(next, next, new Landmark(next, 0), true));

@@ -3,7 +3,7 @@ package org.shortfall.fix;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.fix.Numbering.Request;
+import org.shortfall.fix.InboundSequence.Request;
 
 /** When to send a ResendRequest: one at a time, and again, less and less often, while its answer does not advance. */
 final class Resends {

@@ -69,7 +69,7 @@ final class SequenceStore implements MessageStore {
         }
     }
 
-    /** Rejects name messages by number, so they mean nothing in another numbering. */
+    /** Rejects name messages by number, so they mean nothing in another sequence. */
     synchronized void forgetSent() {
         sent.clear();
     }
@@ -115,7 +115,7 @@ final class SequenceStore implements MessageStore {
         setNextSenderMsgSeqNum(nextOut + 1);
     }
 
-    /** The engine is told not to check incoming numbers, which are {@link Numbering}'s job. */
+    /** The engine is told not to check incoming numbers, which are {@link InboundSequence}'s job. */
     @Override
     public int getNextTargetMsgSeqNum() {
         return 1;

@@ -11,21 +11,21 @@ final class Unreadable {
 
     private final Map<Integer, Integer> copies = new HashMap<>();
 
-    /** Those that were given up as too long, and that a check of the numbering must not ask for. */
+    /** Those that were given up as too long, and that a check of the sequence must not ask for. */
     private final Set<Integer> tooLong = new HashSet<>();
 
-    /** Those of them that were given up after that check had failed, and so are of the new numbering. */
-    private final Set<Integer> ofNewNumbering = new HashSet<>();
+    /** Those of them that were given up after that check had failed, and so are of the new sequence. */
+    private final Set<Integer> ofNewSequence = new HashSet<>();
 
     /** Returns whether the message is now to be given up. */
     boolean count(int number) {
         return copies.merge(number, 1, (before, _) -> before + 1 == MOST_COPIES ? null : before + 1) == null;
     }
 
-    void giveUpAsTooLong(int number, boolean isOfNewNumbering) {
+    void giveUpAsTooLong(int number, boolean isOfNewSequence) {
         tooLong.add(number);
-        if (isOfNewNumbering) {
-            ofNewNumbering.add(number);
+        if (isOfNewSequence) {
+            ofNewSequence.add(number);
         }
     }
 
@@ -34,9 +34,9 @@ final class Unreadable {
     }
 
     /** The check has failed. Returns the numbers that were left out of it, and may now be other messages'. */
-    Set<Integer> takeThoseOfOldNumbering() {
+    Set<Integer> takeThoseOfOldSequence() {
         Set<Integer> old = new HashSet<>(tooLong);
-        old.removeAll(ofNewNumbering);
+        old.removeAll(ofNewSequence);
         tooLong.removeAll(old);
         return old;
     }
@@ -44,7 +44,7 @@ final class Unreadable {
     /** Nothing is owed, and the next check begins at this number. */
     void onCaughtUp(int landmark) {
         copies.clear();
-        ofNewNumbering.clear();
+        ofNewSequence.clear();
         tooLong.removeIf(number -> number < landmark);
     }
 }

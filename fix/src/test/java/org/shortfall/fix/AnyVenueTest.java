@@ -70,7 +70,7 @@ class AnyVenueTest {
         assertThat(unflaggedAccounts(conduct, ModelTrades::new, 2)).isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
     }
 
-    /** A store that was lost as a new numbering was resent; a reset before any report was saved, and a store that was lost during an absence. */
+    /** A store that was lost as a new sequence was resent; a reset before any report was saved, and a store that was lost during an absence. */
     @ParameterizedTest
     @ValueSource(longs = {671, 2803, 5544, 8134, 6788, 7831})
     void seedsThatOnceLostAFillWithNoFlag(long seed) {
@@ -103,13 +103,13 @@ class AnyVenueTest {
     }
 
     @Test
-    void aNewNumberingThatLogsOnWithTheOldNextNumberAndResendsNothingIsALoss() {
+    void aNewSequenceThatLogsOnWithTheOldNextNumberAndResendsNothingIsALoss() {
         play(120733, Conduct.RECKLESS);
         play(110000, Conduct.RECKLESS);
     }
 
     @Test
-    void aLogonThatMayBeOfEitherOfTwoNumberingsAndResendsNothingIsALoss() {
+    void aLogonThatMayBeOfEitherOfTwoSequencesAndResendsNothingIsALoss() {
         play(202144, Conduct.UNRULY);
     }
 

@@ -95,7 +95,7 @@ class FailoverTest {
     }
 
     @Test
-    void aNewNumberingThatHasPassedTheOldIsALossAtAnyNode() throws Exception {
+    void aNewSequenceThatHasPassedTheOldIsALossAtAnyNode() throws Exception {
         trading(SESSION).close();
         try (RawVenue venue = movedTo(5)) {
             for (int number : new int[] {4, 2, 3, 1}) {
@@ -145,7 +145,7 @@ class FailoverTest {
     }
 
     @Test
-    void aDismissalWritesOffNothingOfALaterNumbering() throws Exception {
+    void aDismissalWritesOffNothingOfALaterSequence() throws Exception {
         try (RawVenue venue = trading(SESSION)) {
             venue.send(5, "0", "");
             awaitFlag("from 4");

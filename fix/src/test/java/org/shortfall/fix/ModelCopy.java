@@ -29,10 +29,10 @@ final class ModelCopy {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private int node;
     private boolean isRenumbered;
-    private boolean isLogoutOfOldNumbering;
+    private boolean isLogoutOfOldSequence;
     private long loggedOnMs;
 
-    /** A Logon began a new numbering, no shard heard more of it, and the next was past the old numbers. So it may be a third. */
+    /** A Logon began a new sequence, no shard heard more of it, and the next was past the old numbers. So it may be a third. */
     boolean mayBeFlagged;
 
     /** Whether there are reports of which the cluster can have no sign yet, as they were made after a Logout. */
@@ -126,9 +126,9 @@ final class ModelCopy {
     void logOn(boolean reset, boolean waits) {
         node = time.chance(0.5) ? node : time.random.nextInt(nodes.size());
         SimulatedNode old = nodes.get(node);
-        // Until a node has checked a numbering that may be past the old one, it can't tell one new numbering from two.
+        // Until a node has checked a sequence that may be past the old one, it can't tell one new sequence from two.
         boolean mustBeChecked = !isUnruly && isRenumbered && hasUnsignedReports && !reset;
-        mayBeFlagged |= isLogoutOfOldNumbering
+        mayBeFlagged |= isLogoutOfOldSequence
                 && copies().flatMap(List::stream)
                         .anyMatch(copy -> copy.latest().state() == SessionProgress.State.LOGGED_OUT
                                 && venue.hasPassed(copy.latest().bookmark().next()));
@@ -154,8 +154,8 @@ final class ModelCopy {
         venue.logOut();
         if (venue.isLoggedOut()) {
             hasUnsignedReports = false;
-            isLogoutOfOldNumbering = time.chance(0.6);
-            if (isLogoutOfOldNumbering) {
+            isLogoutOfOldSequence = time.chance(0.6);
+            if (isLogoutOfOldSequence) {
                 renumber();
             }
         }
@@ -190,7 +190,7 @@ final class ModelCopy {
         }
     }
 
-    /** It leaves a sign. As the manual says, none is left after a Logout, or while no report is saved to check the numbering by. */
+    /** It leaves a sign. As the manual says, none is left after a Logout, or while no report is saved to check the sequence by. */
     private void misbehave() {
         if (hasUnsignedReports || !isKnown(bookmark -> bookmark.fingerprint() != 0)) {
             return;

@@ -33,7 +33,7 @@ final class ModelVenue {
         this.keepsReports = keepsReports;
     }
 
-    /** Whether it has tried to log on before in this numbering, and has since come as far as this. */
+    /** Whether it has tried to log on before in this sequence, and has since come as far as this. */
     boolean hasPassed(int number) {
         return hasTriedLogon && next >= number;
     }
@@ -90,7 +90,7 @@ final class ModelVenue {
     }
 
     void renumber() {
-        time.trace("the venue begins a new numbering");
+        time.trace("the venue begins a new sequence");
         kept.clear();
         next = 1;
         hasTriedLogon = false;

@@ -15,7 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
 
-/** New numberings that begin at bad moments, on simulated time. */
+/** New sequences that begin at bad moments, on simulated time. */
 class RenumberingTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
 
@@ -59,7 +59,7 @@ class RenumberingTest {
 
     @ParameterizedTest
     @CsvSource({"a1, 2", "b2, 2", "a1, 20", "b2, 20"})
-    void aNewNumberingThatGoesOnAfterACutIsNoLoss(String next, int reports) {
+    void aNewSequenceThatGoesOnAfterACutIsNoLoss(String next, int reports) {
         beginADayAtANodeThatDies();
         trade(reports);
         logOn(next);
@@ -69,7 +69,7 @@ class RenumberingTest {
 
     @ParameterizedTest
     @CsvSource({"a1, 0", "b2, 0", "a1, 2", "b2, 2", "a1, 20", "b2, 20"})
-    void aThirdNumberingAfterSuchACutIsALoss(String next, int reports) {
+    void aThirdSequenceAfterSuchACutIsALoss(String next, int reports) {
         beginADayAtANodeThatDies();
         trade(3);
         venue.cut(false);
@@ -95,7 +95,7 @@ class RenumberingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCallWhoseNodeDiedIsTakenUpOnlyByANumberingThatMayHaveItsLogon(boolean mayHaveIt) {
+    void aCallWhoseNodeDiedIsTakenUpOnlyByASequenceThatMayHaveItsLogon(boolean mayHaveIt) {
         endADay();
         dieWhileDialling("a1");
         if (mayHaveIt) {
@@ -113,7 +113,7 @@ class RenumberingTest {
     }
 
     @Test
-    void aNewNumberingJustAfterAnotherNodesCallWasAnsweredIsALoss() {
+    void aNewSequenceJustAfterAnotherNodesCallWasAnsweredIsALoss() {
         endADay();
         dieWhileDialling("a1");
         logOn("b2");
@@ -144,7 +144,7 @@ class RenumberingTest {
 
     @Test
     @ExpectedToFail(
-            value = "If each shard misses one of two connections, the next numbering is told as the first one's loss",
+            value = "If each shard misses one of two connections, the next sequence is told as the first one's loss",
             withExceptions = AssertionError.class)
     void soItIsIfTheOtherShardMissesTheNext() {
         goOnFromAConnectionThatOneShardMissed(true);

@@ -97,7 +97,7 @@ final class SimulatedNode implements Scheduler {
             throw new AssertionError(e);
         }
         every(50, dropCopy.receiver()::tick);
-        every(1000, new Hearsay(new CopyFinder(session, way, this), way, config.shard())::tick);
+        every(1000, new SessionStateRelay(new CopyFinder(session, way, this), way, config.shard())::tick);
     }
 
     boolean isDead() {

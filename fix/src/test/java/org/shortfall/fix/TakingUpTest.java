@@ -22,7 +22,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Bookmark.Landmark;
-import org.shortfall.fix.Forerunners.Earlier;
+import org.shortfall.fix.PriorConnections.Earlier;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionHours;
 import org.shortfall.model.SessionProgress;
@@ -33,30 +33,30 @@ class TakingUpTest {
     private static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
 
     @Test
-    void aNumberingThatIsProvedToBeOneCopysIsNoLossOfTheOthers() {
+    void aSequenceThatIsProvedToBeOneCopysIsNoLossOfTheOthers() {
         Earlier own = new Earlier(1, true, false, new Bookmark(15, 15, new Landmark(14, 7), true), List.of());
         Earlier other = new Earlier(2, true, false, new Bookmark(55, 55, new Landmark(54, 8), false), List.of());
-        Forerunners proved = new Forerunners(List.of(own, other), 60, false, _ -> false);
+        PriorConnections proved = new PriorConnections(List.of(own, other), 60, false, _ -> false);
         proved.onResent(new Landmark(14, 7));
         assertThat(proved.takeLoss()).isFalse();
         assertThat(proved.continued()).containsExactly(1L);
 
-        Forerunners renumbered = new Forerunners(List.of(own, other), 60, false, _ -> false);
+        PriorConnections renumbered = new PriorConnections(List.of(own, other), 60, false, _ -> false);
         renumbered.onResent(new Landmark(14, 9));
         assertThat(renumbered.takeLoss()).isTrue();
     }
 
     @Test
-    void aConnectionWithNoReportIsNotTakenUpAcrossANewNumbering() {
+    void aConnectionWithNoReportIsNotTakenUpAcrossANewSequence() {
         Bookmark noReport = new Bookmark(3, 3, Landmark.NONE, false);
-        Forerunners next = new Forerunners(
+        PriorConnections next = new PriorConnections(
                 List.of(
                         new Earlier(1, false, false, noReport, List.of(), 1),
                         new Earlier(2, true, false, noReport, List.of(), 1)),
                 5,
                 false,
                 _ -> false);
-        next.onSameNumbering();
+        next.onSameSequence();
         assertThat(next.continued()).containsExactly(2L);
     }
 
@@ -108,14 +108,14 @@ class TakingUpTest {
 
     @Test
     @ExpectedToFail(
-            value = "A dialled connection that dies just after it began a new numbering is taken for a loss",
+            value = "A dialled connection that dies just after it began a new sequence is taken for a loss",
             withExceptions = AssertionError.class)
-    void aDialledNewNumberingThatGoesOnAfterACutIsNoLoss() {
+    void aDialledNewSequenceThatGoesOnAfterACutIsNoLoss() {
         Earlier yesterdays = new Earlier(1, true, true, new Bookmark(5, 5, new Landmark(3, 7), true), List.of());
         Earlier cut = new Earlier(2, true, false, Bookmark.UNKNOWN, List.of());
-        Forerunners next = new Forerunners(List.of(yesterdays, cut), 9, false, _ -> false);
+        PriorConnections next = new PriorConnections(List.of(yesterdays, cut), 9, false, _ -> false);
         next.onResent(new Landmark(3, 8));
-        next.onNewNumbering();
+        next.onNewSequence();
         assertThat(next.takeLoss()).isFalse();
     }
 

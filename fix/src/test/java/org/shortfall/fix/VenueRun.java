@@ -17,7 +17,7 @@ import org.shortfall.provision.Topologies;
 
 /**
  * One seed's session. Any venue may lose reports on the way, repeat them, drop its connection, move, and begin a new
- * numbering after a Logout, while nodes die and shards stall. An unruly one also destroys reports that have not arrived.
+ * sequence after a Logout, while nodes die and shards stall. An unruly one also destroys reports that have not arrived.
  * Every report goes to each of the venue's copies, which fail independently.
  */
 final class VenueRun implements AutoCloseable {
@@ -140,7 +140,7 @@ final class VenueRun implements AutoCloseable {
         if (!sent.isEmpty()) {
             Report old = sent.get(time.random.nextInt(sent.size()));
             boolean saysSo = !old.body().contains("97=Y") && (!trades.reportsStandAlone() || time.chance(0.5));
-            // The very same message under the very same number would prove a new numbering to be the old one.
+            // The very same message under the very same number would prove a new sequence to be the old one.
             send(new Report(
                     old.type(), "%d=again|%s%s".formatted(5000 + sent.size(), saysSo ? "97=Y|" : "", old.body())));
         }

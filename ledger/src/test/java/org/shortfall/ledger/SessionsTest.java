@@ -118,14 +118,6 @@ class SessionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A gap flags every account, also those that never trade at its source",
-            withExceptions = AssertionError.class)
-    void aGapSparesAnAccountThatNeverTradesThere() {
-        assertThat(gapsAt(105)).isEmpty();
-    }
-
-    @Test
     void aLogoutLeavesNoFlagEvenIfARenewalIsLate() {
         gapsAt(101);
         first.report(LOGGED_OUT, nowS);

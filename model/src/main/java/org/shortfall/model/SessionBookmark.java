@@ -3,7 +3,7 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * How far one numbering of a drop copy is saved, so that any node can go on from there. Only release 0.5.0 set
+ * How far one sequence of a drop copy is saved, so that any node can go on from there. Only release 0.5.0 set
  * {@code resendsReports}, {@code unprovenSkip}, {@code skippedBefore} and {@code firstSentNs}, which its journals still hold.
  *
  * @param firstMissing every message before it is saved
@@ -15,7 +15,7 @@ import java.util.List;
  * @param resendsReports it has been seen to resend a report
  * @param unprovenSkip the first number that it gap-filled over an absence before it had shown that; otherwise zero
  * @param trade a hash of what names the last report's trade, or zero if that is not known
- * @param skippedBefore the connection had no saved report to check the numbering by, and no report was resent under any number
+ * @param skippedBefore the connection had no saved report to check the sequence by, and no report was resent under any number
  *     before this one; otherwise zero
  * @param firstSentNs when the report under that number was first sent, by the counterparty's clock, or zero if that is not known
  */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connection a random number that names it
  * @param serial rises with each report on the connection
- * @param continues the earlier connections that leave no doubt: this one goes on with their numbering, or has told of
+ * @param continues the earlier connections that leave no doubt: this one goes on with their sequence, or has told of
  *     their loss
  * @param timing null until the shard has acknowledged a report on the connection
  * @param logonNumber that of the counterparty's Logon, or zero if there is none, or all before it is accounted for

@@ -53,7 +53,7 @@ public enum Wording {
     SKIPPED("an operator had its batch skipped"),
     SKIPPED_INPUT("the input at position %s"),
     RENUMBERED_SESSION(
-            "the drop copy of source %s began a new numbering with no Logout, so its fills from %s on may be lost"),
+            "the drop copy of source %s began a new sequence with no Logout, so its fills from %s on may be lost"),
     SKIPPED_ACROSS_UPGRADE(
             "the drop copy of source %s resent no report from before the upgrade, so its fills from %s on may be lost"),
     NEW_FROM_BEFORE_UPGRADE(

@@ -57,7 +57,7 @@ final class Connection {
     /** When it was closed, or its gap dismissed. */
     long settledNs = NEVER;
 
-    /** When the connection began that was taken for its new numbering, while that is the session's only such loss. */
+    /** When the connection began that was taken for its new sequence, while that is the session's only such loss. */
     long rivalOpenedNs = UNDATED;
 
     Connection(SessionProgress first) {
@@ -80,7 +80,7 @@ final class Connection {
         boolean isWrittenOff =
                 report.state() != State.MISSING_MESSAGES && report.bookmark().firstMissing() >= writtenOffBefore;
         if (isWrittenOff || report.bookmark().next() < writtenOffBefore) {
-            // The number would mean something else in a later numbering.
+            // The number would mean something else in a later sequence.
             writtenOffBefore = 0;
         }
         latest = report;
@@ -136,7 +136,7 @@ final class Connection {
         return standing == Standing.UNPROVEN && latest.state() == State.OPENING && latest.logonNumber() == 0;
     }
 
-    /** Whether a connection that goes on with its numbering lacks nothing from before. */
+    /** Whether a connection that goes on with its sequence lacks nothing from before. */
     boolean leavesNothingOut() {
         return isWhole() || (standing == Standing.COVERED && latest.bookmark().fingerprint() != 0);
     }

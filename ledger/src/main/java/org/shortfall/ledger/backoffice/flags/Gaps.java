@@ -61,15 +61,15 @@ public record Gaps(Sections state) {
     }
 
     /** Returns false if it was open already. */
-    boolean openForNewNumbering(String source, String session, long sinceNs) {
-        Phrase input = Phrase.of(Wording.GAP, ofNewNumbering(session));
+    boolean openForNewSequence(String source, String session, long sinceNs) {
+        Phrase input = Phrase.of(Wording.GAP, ofNewSequence(session));
         boolean isNew = state.doubts.ofGaps.all().stream()
                 .noneMatch(gap -> gap.stored().input().equals(input));
-        open(source, ofNewNumbering(session), Phrase.of(Wording.RENUMBERED_SESSION, source, secondOf(sinceNs)));
+        open(source, ofNewSequence(session), Phrase.of(Wording.RENUMBERED_SESSION, source, secondOf(sinceNs)));
         return isNew;
     }
 
-    static String ofNewNumbering(String session) {
+    static String ofNewSequence(String session) {
         return named("reset-", session);
     }
 

@@ -154,7 +154,7 @@ final class Session {
 
     /**
      * The connection that logged on within a call's last lease, and caught up without accounting for it. Only the end of that lease
-     * tells a standby from a node that was answered and died. No later connection can account for the call, as its numbering is gone.
+     * tells a standby from a node that was answered and died. No later connection can account for the call, as its sequence is gone.
      */
     private Optional<Connection> overtakerOf(Connection call) {
         if (!call.isCall()
@@ -220,16 +220,16 @@ final class Session {
 
     /** The gap has a name of its own, so that catching up does not end it. */
     private void lose(List<Connection> lost, Connection renumbered) {
-        boolean isOnlyLoss = gaps.openForNewNumbering(source, name, provedNs(lost));
+        boolean isOnlyLoss = gaps.openForNewSequence(source, name, provedNs(lost));
         for (Connection each : connections) {
             each.rivalOpenedNs = isOnlyLoss && lost.contains(each) ? renumbered.openedNs : Connection.UNDATED;
         }
         lost.forEach(each -> each.close(Standing.CLOSED));
     }
 
-    /** A first copy whose reports were only held up has proved to be alive beside the new numbering, so that is a second copy. */
+    /** A first copy whose reports were only held up has proved to be alive beside the new sequence, so that is a second copy. */
     private void takeLossBack(Connection first) {
-        gaps.close(Gaps.ofNewNumbering(name));
+        gaps.close(Gaps.ofNewSequence(name));
         connections.forEach(each -> each.rivalOpenedNs = Connection.UNDATED);
         first.standing = first.isOpen() ? Standing.WHOLE : first.standing;
     }
@@ -296,7 +296,7 @@ final class Session {
         return true;
     }
 
-    /** Whether an open connection had no report to go on from, and so has asked for the whole numbering. */
+    /** Whether an open connection had no report to go on from, and so has asked for the whole sequence. */
     boolean isReadAnew() {
         return any(each -> each.isOpen() && each.latest.bookmark().skippedBefore() > 0);
     }

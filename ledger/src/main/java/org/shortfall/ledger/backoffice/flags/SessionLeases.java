@@ -27,7 +27,7 @@ import org.shortfall.protocol.ByteWriter;
  * <p>Opens a gap for a session that has neither logged out nor been vouched for lately. Each node that has the session
  * holds a lease on it, which its reports renew. The journal alone ends a lease, so no node has to notice another's death.
  *
- * <p>A Logon with a lower number than the session had reached has begun a new numbering, in which nothing that was missed
+ * <p>A Logon with a lower number than the session had reached has begun a new sequence, in which nothing that was missed
  * will be resent. That opens a gap which only an operator ends, unless another copy of the session proves to be alive.
  *
  * <p>Epochs both date the leases and end them, so that only one clock is involved.
@@ -63,7 +63,7 @@ public final class SessionLeases implements Section {
         /** The last time that it was vouched for, while the gap is open. */
         long silentSinceNs;
 
-        /** The leases that a new numbering has overtaken, until one of their nodes shows that its copy goes on. */
+        /** The leases that a new sequence has overtaken, until one of their nodes shows that its copy goes on. */
         final Map<String, Long> overtakenNs = new TreeMap<>();
 
         long overtakenAt;
@@ -147,7 +147,7 @@ public final class SessionLeases implements Section {
 
     /** The gap has a name of its own, so that catching up does not end it. */
     private void lose(String name, Session session, long sinceNs) {
-        gaps.openForNewNumbering(session.source, name, sinceNs);
+        gaps.openForNewSequence(session.source, name, sinceNs);
     }
 
     /**
@@ -172,7 +172,7 @@ public final class SessionLeases implements Section {
         long reached = session.nextNumbers.getOrDefault(report.node(), 0L);
         int firstShown = report.bookmark().skippedBefore();
         long firstSentNs = report.bookmark().firstSentNs();
-        // A number that had come by the last renewal was sent before it, unless it is of a new numbering.
+        // A number that had come by the last renewal was sent before it, unless it is of a new sequence.
         boolean isRenumbered = firstShown < reached && firstSentNs != 0 && firstSentNs > session.vouchedNs();
         if (reached > 0
                 && (firstShown > reached || isRenumbered)
@@ -180,7 +180,7 @@ public final class SessionLeases implements Section {
             long sinceNs = Math.min(session.vouchedNs(), state.calendar.nowNs());
             gaps.open(
                     session.source,
-                    Gaps.ofNewNumbering(report.session()),
+                    Gaps.ofNewSequence(report.session()),
                     Phrase.of(Wording.SKIPPED_ACROSS_UPGRADE, session.source, Gaps.secondOf(sinceNs)));
         }
         if (!isCaughtUp) {

@@ -46,7 +46,7 @@ public final class Sessions implements Section {
         if (!session.hasLoggedOn() && continuesSequenceFromBeforeVersion5(report)) {
             gaps.open(
                     report.source(),
-                    Gaps.ofNewNumbering(report.session()),
+                    Gaps.ofNewSequence(report.session()),
                     Phrase.of(Wording.UNCHECKED_ACROSS_UPGRADE, report.source()));
         }
         state.leases.handOver(report);

@@ -16,11 +16,11 @@ import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionProgress;
 
 /**
- * The session's earlier connections, at any node, and which of them a new one accounts for. A session has one numbering at a time,
+ * The session's earlier connections, at any node, and which of them a new one accounts for. A session has one sequence at a time,
  * but the shards may list its connections out of order. So a Logon's number only suggests where to go on from, and a report that
  * comes again is the proof.
  */
-final class Forerunners {
+final class PriorConnections {
     /**
      * One earlier connection. It is open unless its bookmark says that it logged out.
      *
@@ -56,12 +56,12 @@ final class Forerunners {
     private final int logonNumber;
     private final LongPredicate isLeftToShards;
 
-    /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new numbering. */
+    /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new sequence. */
     private final @Nullable Earlier basis;
 
     private final SequencedSet<Long> continued = new LinkedHashSet<>();
 
-    /** A resent report has shown whose numbering it goes on with, though that may not be the basis's. */
+    /** A resent report has shown whose sequence it goes on with, though that may not be the basis's. */
     private boolean isProved;
 
     /** The numbers of their last reports that need not be asked for again. */
@@ -74,7 +74,7 @@ final class Forerunners {
      * @param earlier oldest first
      * @param isLeftToShards picks the connections whose loss only the shards can judge, as another copy may have stood in for them
      */
-    Forerunners(List<Earlier> earlier, int logonNumber, boolean reset, LongPredicate isLeftToShards) {
+    PriorConnections(List<Earlier> earlier, int logonNumber, boolean reset, LongPredicate isLeftToShards) {
         this.isLeftToShards = isLeftToShards;
         this.earlier = earlier;
         this.logonNumber = reset ? 1 : logonNumber;
@@ -84,13 +84,13 @@ final class Forerunners {
                 .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
         if (basis == null || basis.bookmark.next() == 1) {
-            onNewNumbering();
+            onNewSequence();
         }
         // A counterparty that had no answer may use the number again.
         takeUp(each -> each.isOpening() && this.logonNumber > 1 && each.logonNumber == logonNumber);
     }
 
-    /** Whether it logged out, and a connection that was only opening has begun another numbering since. */
+    /** Whether it logged out, and a connection that was only opening has begun another sequence since. */
     private boolean isOver(Earlier one) {
         return one.hasLoggedOut
                 && earlier.stream()
@@ -98,7 +98,7 @@ final class Forerunners {
                                 other.isOpening() && other.logonNumber != 0 && other.logonNumber < one.bookmark.next());
     }
 
-    /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this numbering. */
+    /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this sequence. */
     void onNoReports(int first, int to) {
         takeUp(each -> each.isOpening()
                 && first < logonNumber
@@ -115,12 +115,12 @@ final class Forerunners {
                                 && other.bookmark.next() > logonNumber);
     }
 
-    /** The numberings that ended by a Logout are over, and must not be taken for this one once it has passed them. */
-    void onNewNumbering() {
+    /** The sequences that ended by a Logout are over, and must not be taken for this one once it has passed them. */
+    void onNewSequence() {
         takeUp(Earlier::hasLoggedOut);
     }
 
-    /** Where the numbering goes on from. One that the Logon ends is given too, so that its loss can be described. */
+    /** Where the sequence goes on from. One that the Logon ends is given too, so that its loss can be described. */
     Bookmark start() {
         return Optional.ofNullable(basis)
                 .or(() -> openAndOurs().stream().reduce((_, later) -> later))
@@ -129,10 +129,10 @@ final class Forerunners {
     }
 
     /**
-     * Nothing shows that the numbering is another than the one it goes on from. If that one has had a report, it has taken up
-     * those before it that had none, unless they were of another numbering.
+     * Nothing shows that the sequence is another than the one it goes on from. If that one has had a report, it has taken up
+     * those before it that had none, unless they were of another sequence.
      */
-    void onSameNumbering() {
+    void onSameSequence() {
         if (basis != null && (isProved || !hasRival(basis))) {
             Landmark proved = basis.bookmark.landmark();
             // The node's own file may be further on with a connection than the journal is.
@@ -148,7 +148,7 @@ final class Forerunners {
         }
     }
 
-    /** Whether a later connection, at any node, began another numbering. The Logon can then go on with this one only by a proof. */
+    /** Whether a later connection, at any node, began another sequence. The Logon can then go on with this one only by a proof. */
     private boolean hasRival(Earlier one) {
         Landmark last = one.bookmark.landmark();
         return last.isKnown()
@@ -172,7 +172,7 @@ final class Forerunners {
                                         && one.logonNumber < later.bookmark.next()));
     }
 
-    /** A report has been resent. It may show that the numbering is that of another connection than was thought. */
+    /** A report has been resent. It may show that the sequence is that of another connection than was thought. */
     void onResent(Landmark report) {
         earlier.stream()
                 .filter(each -> each.logonNumber == report.number())
@@ -183,7 +183,7 @@ final class Forerunners {
 
     /**
      * The number of the last report of an open connection that nothing has accounted for, as when a shard that was down knew of it
-     * and the basis did not. If that report comes again, the connection was of this numbering.
+     * and the basis did not. If that report comes again, the connection was of this sequence.
      */
     OptionalInt nextToCheck() {
         return earlier.stream()
@@ -212,7 +212,7 @@ final class Forerunners {
     }
 
     /**
-     * The numbering is a new one. Returns whether it is for this node to tell of a loss. A connection at another node may
+     * The sequence is a new one. Returns whether it is for this node to tell of a loss. A connection at another node may
      * still be alive, which only the shards can see, so then they judge.
      */
     boolean takeLoss() {

@@ -10,14 +10,14 @@ import org.shortfall.protocol.Records;
  * Tells this node's shard what the others know of a session, where the node that owed it that has gone. A Logon does not
  * wait for a shard that is down, so that shard may return with no word of a connection that has lost its fills.
  */
-final class Hearsay {
+final class SessionStateRelay {
     private final CopyFinder finder;
     private final Shards shards;
     private final int shard;
     private List<SessionProgress> lackedBefore = List.of();
     private volatile boolean isAsking;
 
-    Hearsay(CopyFinder finder, Shards shards, int shard) {
+    SessionStateRelay(CopyFinder finder, Shards shards, int shard) {
         this.finder = finder;
         this.shards = shards;
         this.shard = shard;

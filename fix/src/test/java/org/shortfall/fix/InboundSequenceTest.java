@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.shortfall.fix.Numbering.Request;
+import org.shortfall.fix.InboundSequence.Request;
 
-class NumberingTest {
+class InboundSequenceTest {
     private static final long ADMIN = 0;
 
     private final List<String> losses = new ArrayList<>();
@@ -27,15 +27,15 @@ class NumberingTest {
     private long reports;
     private boolean indistinct;
     private boolean resends = true;
-    private Numbering numbering = startAt(Bookmark.NEW);
+    private InboundSequence sequence = startAt(Bookmark.NEW);
 
-    private Numbering startAt(Bookmark bookmark) {
-        return new Numbering(bookmark, resends, unreadable, new Numbering.Listener() {
+    private InboundSequence startAt(Bookmark bookmark) {
+        return new InboundSequence(bookmark, resends, unreadable, new InboundSequence.Listener() {
             @Override
-            public void onSameNumbering() {}
+            public void onSameSequence() {}
 
             @Override
-            public void onNewNumbering() {}
+            public void onNewSequence() {}
 
             @Override
             public void onEarlierLoss(int number, String cause) {
@@ -48,7 +48,7 @@ class NumberingTest {
             }
 
             @Override
-            public boolean isKnownNumbering() {
+            public boolean isKnownSequence() {
                 return false;
             }
 
@@ -69,24 +69,24 @@ class NumberingTest {
 
     private void logOn() {
         // With nothing skipped and no report to show, a new day looks just like a venue that keeps no messages.
-        indistinct |= day.size() + 1 == numbering.next() && day.stream().allMatch(message -> message == ADMIN);
-        numbering.onLogon(make(false), false, false);
+        indistinct |= day.size() + 1 == sequence.next() && day.stream().allMatch(message -> message == ADMIN);
+        sequence.onLogon(make(false), false, false);
     }
 
     private void deliver(int number) {
         long message = day.get(number - 1);
         if (message == ADMIN) {
-            numbering.onAdmin(number);
-        } else if (numbering.onApplication(new Bookmark.Landmark(number, message))) {
+            sequence.onAdmin(number);
+        } else if (sequence.onApplication(new Bookmark.Landmark(number, message))) {
             booked.add(message);
         }
     }
 
     /** Answers requests, until there are none or this many messages are sent. */
     private void resend(int most, boolean keepsReports) {
-        for (int left = most; left > 0 && numbering.wanted().isPresent(); ) {
-            Request request = numbering.wanted().orElseThrow();
-            numbering.onAsked(request);
+        for (int left = most; left > 0 && sequence.wanted().isPresent(); ) {
+            Request request = sequence.wanted().orElseThrow();
+            sequence.onAsked(request);
             for (int number = request.first(); number <= request.last() && left-- > 0; number++) {
                 if (keepsReports && day.get(number - 1) != ADMIN) {
                     deliver(number);
@@ -95,7 +95,7 @@ class NumberingTest {
                     while (number < request.last() && (!keepsReports || day.get(number) == ADMIN)) {
                         number++;
                     }
-                    numbering.onGapFill(first, number + 1);
+                    sequence.onGapFill(first, number + 1);
                 }
             }
         }
@@ -110,31 +110,31 @@ class NumberingTest {
             losses.clear();
             indistinct = false;
             day.clear();
-            List<Bookmark> bookmarks = new ArrayList<>(List.of(numbering.bookmark()));
+            List<Bookmark> bookmarks = new ArrayList<>(List.of(sequence.bookmark()));
             for (int visits = random.nextInt(4); visits > 0; visits--) {
                 makeUnseen(random);
                 logOn();
                 for (int steps = random.nextInt(6); steps > 0; steps--) {
                     resend(random.nextInt(3), true);
                     deliver(make(random.nextBoolean()));
-                    bookmarks.add(numbering.bookmark());
+                    bookmarks.add(sequence.bookmark());
                 }
                 if (random.nextInt(3) == 0) {
-                    numbering = startAt(bookmarks.get(random.nextInt(bookmarks.size())));
+                    sequence = startAt(bookmarks.get(random.nextInt(bookmarks.size())));
                 }
             }
             makeUnseen(random);
             logOn();
             resend(10_000, true);
-            assertThat(numbering.wanted()).isEmpty();
+            assertThat(sequence.wanted()).isEmpty();
             assertThat(day).allMatch(message -> message == ADMIN || booked.contains(message));
             assertThat(!lostBefore || indistinct || !losses.isEmpty())
                     .as("day %d tells of the last one's loss", days)
                     .isTrue();
-            // Each day leaves a report by which to know its numbering.
+            // Each day leaves a report by which to know its sequence.
             deliver(make(true));
             if (random.nextBoolean()) {
-                numbering.onLogout();
+                sequence.onLogout();
             } else {
                 makeUnseen(random);
             }
@@ -154,12 +154,12 @@ class NumberingTest {
         deliver(make(true));
         make(false);
         logOn();
-        assertThat(numbering.wanted()).contains(new Request(4, 4));
-        numbering.onAsked(new Request(4, 4));
-        numbering.onGapFill(4, 5);
-        assertThat(numbering.wanted()).contains(new Request(3, 3));
-        assertThat(numbering.onApplication(new Bookmark.Landmark(3, 2))).isFalse();
-        assertThat(numbering.wanted()).isEmpty();
+        assertThat(sequence.wanted()).contains(new Request(4, 4));
+        sequence.onAsked(new Request(4, 4));
+        sequence.onGapFill(4, 5);
+        assertThat(sequence.wanted()).contains(new Request(3, 3));
+        assertThat(sequence.onApplication(new Bookmark.Landmark(3, 2))).isFalse();
+        assertThat(sequence.wanted()).isEmpty();
         assertThat(losses).isEmpty();
     }
 
@@ -173,10 +173,10 @@ class NumberingTest {
         assertThat(losses).containsExactly("it resends no reports, and skipped 1 message, from 3");
     }
 
-    private void beginANumberingPastTheOld() {
+    private void beginASequencePastTheOld() {
         logOn();
         deliver(make(true));
-        numbering.onLogout();
+        sequence.onLogout();
         day.clear();
         IntStream.range(0, 5).forEach(_ -> make(true));
         logOn();
@@ -184,27 +184,27 @@ class NumberingTest {
     }
 
     @Test
-    void aStoreThatIsLostWhileANewNumberingIsResentIsALoss() {
-        beginANumberingPastTheOld();
+    void aStoreThatIsLostWhileANewSequenceIsResentIsALoss() {
+        beginASequencePastTheOld();
         resend(100, false);
-        assertThat(losses).contains("it has no report from before 3, and its numbering may be a new one");
+        assertThat(losses).contains("it has no report from before 3, and its sequence may be a new one");
     }
 
     @Test
     void aReportThatIsBuiltAnewForItsResendIsNoLoss() {
         logOn();
-        numbering.onApplication(new Bookmark.Landmark(make(true), 77, 5));
-        numbering.onLogout();
+        sequence.onApplication(new Bookmark.Landmark(make(true), 77, 5));
+        sequence.onLogout();
         logOn();
-        numbering.onApplication(new Bookmark.Landmark(2, 78, 5));
+        sequence.onApplication(new Bookmark.Landmark(2, 78, 5));
         resend(100, true);
         assertThat(losses).allMatch(cause -> cause.contains("no Logout seen"));
     }
 
     @Test
-    void aLostStoreIsALossIfTheConnectionEndsBeforeTheNumberingIsChecked() {
-        beginANumberingPastTheOld();
-        numbering = startAt(numbering.bookmark());
+    void aLostStoreIsALossIfTheConnectionEndsBeforeTheSequenceIsChecked() {
+        beginASequencePastTheOld();
+        sequence = startAt(sequence.bookmark());
         logOn();
         resend(100, false);
         assertThat(losses).isNotEmpty();
@@ -222,9 +222,9 @@ class NumberingTest {
         logOn();
         resend(1, false);
         if (isGivenUp) {
-            numbering.assumeUnchanged();
+            sequence.assumeUnchanged();
         }
-        numbering = startAt(numbering.bookmark());
+        sequence = startAt(sequence.bookmark());
         logOn();
         resend(100, false);
         assertThat(losses).singleElement().asString().startsWith("it resends no reports");
@@ -233,9 +233,9 @@ class NumberingTest {
     @Test
     @ExpectedToFail(
             value =
-                    "Reports that are lost before a numbering's first has come are gap-filled just as failed Logons are",
+                    "Reports that are lost before a sequence's first has come are gap-filled just as failed Logons are",
             withExceptions = AssertionError.class)
-    void aStoreThatIsLostBeforeANumberingsFirstReportIsALoss() {
+    void aStoreThatIsLostBeforeASequencesFirstReportIsALoss() {
         logOn();
         make(true);
         logOn();
@@ -247,22 +247,22 @@ class NumberingTest {
 
     @Test
     void aGapFillIsBelievedOnlyForWhatWasAsked() {
-        numbering.onLogon(3000, false, false);
-        numbering.onAsked(numbering.wanted().orElseThrow());
-        numbering.onGapFill(1, 3001);
-        assertThat(numbering.wanted()).contains(new Request(2501, 2999));
+        sequence.onLogon(3000, false, false);
+        sequence.onAsked(sequence.wanted().orElseThrow());
+        sequence.onGapFill(1, 3001);
+        assertThat(sequence.wanted()).contains(new Request(2501, 2999));
     }
 
     @Test
     void onceTheLastReportDiffersTheNumbersThatHadArrivedAreAGap() {
         logOn();
         deliver(make(true));
-        numbering.onLogout();
-        numbering.onLogon(3, false, false);
-        numbering.onApplication(new Bookmark.Landmark(2, 77));
-        assertThat(numbering.hasGap()).isTrue();
-        numbering.onLogon(1, true, false);
-        assertThat(losses).containsExactly("it began a new numbering with 1 message missing, from 1");
+        sequence.onLogout();
+        sequence.onLogon(3, false, false);
+        sequence.onApplication(new Bookmark.Landmark(2, 77));
+        assertThat(sequence.hasGap()).isTrue();
+        sequence.onLogon(1, true, false);
+        assertThat(losses).containsExactly("it began a new sequence with 1 message missing, from 1");
     }
 
     @Test
@@ -272,21 +272,21 @@ class NumberingTest {
         deliver(make(false));
         logOn();
         resend(1, true);
-        assertThat(numbering.wanted()).contains(new Request(3, 3));
+        assertThat(sequence.wanted()).contains(new Request(3, 3));
     }
 
     @Test
     void aResetBackPastALostMessageIsALoss() {
         logOn();
-        numbering.onReset(3, 1);
-        assertThat(losses).containsExactly("it began a new numbering with 1 message missing, from 2");
+        sequence.onReset(3, 1);
+        assertThat(losses).containsExactly("it began a new sequence with 1 message missing, from 2");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aGapFillBeforeAnyReportIsBelievedOnlyIfTheSessionDeclaresResends(boolean keepsReports) {
         resends = keepsReports;
-        numbering = startAt(Bookmark.NEW);
+        sequence = startAt(Bookmark.NEW);
         logOn();
         make(!keepsReports);
         logOn();
@@ -300,10 +300,10 @@ class NumberingTest {
         logOn();
         for (int copies = 0; copies < 3; copies++) {
             assertThat(losses).isEmpty();
-            numbering.onGarbled(2);
+            sequence.onGarbled(2);
         }
         assertThat(losses).containsExactly("message 2 came garbled or too long 3 times");
-        assertThat(numbering.wanted()).isEmpty();
+        assertThat(sequence.wanted()).isEmpty();
     }
 
     @Test
@@ -314,17 +314,17 @@ class NumberingTest {
         for (int connections = 0; connections < 3; connections++) {
             logOn();
             resend(1, true);
-            numbering.onTooLong();
-            numbering = startAt(numbering.bookmark());
+            sequence.onTooLong();
+            sequence = startAt(sequence.bookmark());
         }
         assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
-        assertThat(numbering.bookmark().firstMissing()).isEqualTo(5);
+        assertThat(sequence.bookmark().firstMissing()).isEqualTo(5);
     }
 
     /** Logs on until a connection outlasts its resend, in which the message of this number is too long. */
     private void reconnectUntilCaughtUp(int tooLong) {
         for (int connections = 0; connections < 10; connections++) {
-            numbering = startAt(numbering.bookmark());
+            sequence = startAt(sequence.bookmark());
             logOn();
             if (outlastsResend(tooLong)) {
                 return;
@@ -334,15 +334,15 @@ class NumberingTest {
     }
 
     private boolean outlastsResend(int tooLong) {
-        while (numbering.wanted().isPresent()) {
-            Request request = numbering.wanted().orElseThrow();
-            numbering.onAsked(request);
+        while (sequence.wanted().isPresent()) {
+            Request request = sequence.wanted().orElseThrow();
+            sequence.onAsked(request);
             for (int number = request.first(); number <= request.last(); number++) {
                 if (number == tooLong) {
-                    numbering.onTooLong();
+                    sequence.onTooLong();
                     return false;
                 } else if (day.get(number - 1) == ADMIN) {
-                    numbering.onGapFill(number, number + 1);
+                    sequence.onGapFill(number, number + 1);
                 } else {
                     deliver(number);
                 }
@@ -356,7 +356,7 @@ class NumberingTest {
         deliver(make(true));
         deliver(make(false));
         make(false);
-        numbering.onTooLong();
+        sequence.onTooLong();
         reconnectUntilCaughtUp(4);
         assertThat(losses).containsExactly("message 4 came garbled or too long 3 times");
         losses.clear();
@@ -366,7 +366,7 @@ class NumberingTest {
     void aMessageThatIsGivenUpAsTooLongEndsNoLaterConnection() {
         giveUpMessage4();
         for (int i = 0; i < 2; i++) {
-            numbering = startAt(numbering.bookmark());
+            sequence = startAt(sequence.bookmark());
             logOn();
             assertThat(outlastsResend(4)).isTrue();
             make(true);
@@ -376,7 +376,7 @@ class NumberingTest {
     }
 
     @Test
-    void norDoesOneJustBehindTheNumberingsFirstReport() {
+    void norDoesOneJustBehindTheSequencesFirstReport() {
         logOn();
         make(true);
         int tooLong = make(false);
@@ -398,7 +398,7 @@ class NumberingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3, 4, 6, 15})
-    void itsNumberIsAskedForInANewNumberingWhichMayHaveSuchAMessageToo(int tooLong) {
+    void itsNumberIsAskedForInANewSequenceWhichMayHaveSuchAMessageToo(int tooLong) {
         giveUpMessage4();
         day.clear();
         booked.clear();
@@ -410,9 +410,9 @@ class NumberingTest {
 
     @Test
     void aLongGapIsAskedForInPieces() {
-        numbering.onLogon(6000, false, false);
-        assertThat(numbering.wanted()).contains(new Request(1, 2500));
-        numbering.onLogon(1, true, false);
-        assertThat(losses).containsExactly("it began a new numbering with 5999 messages missing, from 1");
+        sequence.onLogon(6000, false, false);
+        assertThat(sequence.wanted()).contains(new Request(1, 2500));
+        sequence.onLogon(1, true, false);
+        assertThat(losses).containsExactly("it began a new sequence with 5999 messages missing, from 1");
     }
 }

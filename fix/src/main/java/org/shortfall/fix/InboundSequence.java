@@ -9,31 +9,31 @@ import org.shortfall.model.SessionBookmark;
 /**
  * Which of the counterparty's messages have arrived, and which to ask for. It has no threads or clock.
  *
- * <p>A Logon's number can't show that the numbering is the old one: a new day may have passed it already. So after each
+ * <p>A Logon's number can't show that the sequence is the old one: a new day may have passed it already. So after each
  * Logon the last report is asked for again. If anything else comes in its place, everything is asked for. If no report comes at
  * all, nothing is proved, and whatever the counterparty skipped or may have discarded is a loss.
  */
-final class Numbering {
+final class InboundSequence {
     /** The most that CME resends at one request. */
     static final int MOST_IN_REQUEST = 2500;
 
     private static final String UNPROVEN_LOGON =
-            "it came back after a connection with no Logout, and resent no report to show that its numbering is the same";
+            "it came back after a connection with no Logout, and resent no report to show that its sequence is the same";
 
     interface Listener {
-        /** The Logon went on with the numbering of the bookmark, as far as can be told. */
-        void onSameNumbering();
+        /** The Logon went on with the sequence of the bookmark, as far as can be told. */
+        void onSameSequence();
 
-        void onNewNumbering();
+        void onNewSequence();
 
         /** As {@link #onLoss}, but only if an earlier connection did not log out and no other copy went on past it. */
         void onEarlierLoss(int number, String cause);
 
-        /** The last connection did not log out, and nothing shows that the Logon went on with its numbering. */
+        /** The last connection did not log out, and nothing shows that the Logon went on with its sequence. */
         void onUnprovenLogon(int number, String cause);
 
-        /** Whether a resent report has shown the numbering to be that of some earlier connection. */
-        boolean isKnownNumbering();
+        /** Whether a resent report has shown the sequence to be that of some earlier connection. */
+        boolean isKnownSequence();
 
         /**
          * The counterparty won't resend this many messages that never arrived. Mostly they were heartbeats.
@@ -42,7 +42,7 @@ final class Numbering {
          */
         void onSkipped(int count, int first, int to);
 
-        /** There is reason to think that reports are gone. {@code number} is where in the numbering. */
+        /** There is reason to think that reports are gone. {@code number} is where in the sequence. */
         void onLoss(int number, String cause);
     }
 
@@ -55,7 +55,7 @@ final class Numbering {
     /** Those of the missing that a live connection dropped, so that an absence does not explain them. */
     private final NumberSet dropped = new NumberSet();
 
-    /** Numbers that did arrive, but perhaps in a numbering that has been replaced since. */
+    /** Numbers that did arrive, but perhaps in a sequence that has been replaced since. */
     private final NumberSet unconfirmed = new NumberSet();
 
     private final Unreadable unreadable;
@@ -74,7 +74,7 @@ final class Numbering {
 
     private Request asked = new Request(0, 0);
 
-    /** Whether it has yet to be said if the Logon went on with the bookmark's numbering. */
+    /** Whether it has yet to be said if the Logon went on with the bookmark's sequence. */
     private boolean isUndecided;
 
     /** Where the Logon's gap began. Until that is said the bookmark stays here, so that the next connection judges the gap again. */
@@ -103,7 +103,7 @@ final class Numbering {
         int firstUnshown = Integer.MAX_VALUE;
     }
 
-    Numbering(Bookmark start, boolean resends, Unreadable unreadable, Listener listener) {
+    InboundSequence(Bookmark start, boolean resends, Unreadable unreadable, Listener listener) {
         this.resends = resends;
         this.unreadable = unreadable;
         this.listener = listener;
@@ -149,7 +149,7 @@ final class Numbering {
         conclude();
     }
 
-    /** The counterparty has passed the check of its numbering, or leaves it unanswered. */
+    /** The counterparty has passed the check of its sequence, or leaves it unanswered. */
     void assumeUnchanged() {
         if (recovery.landmarkFound && !unconfirmed.isEmpty()) {
             unconfirmed.clear();
@@ -166,7 +166,7 @@ final class Numbering {
         listener.onUnprovenLogon(number, cause);
     }
 
-    /** Whether the check of the numbering has had no answer that shows it to be the same. */
+    /** Whether the check of the sequence has had no answer that shows it to be the same. */
     boolean lacksProof() {
         return !unconfirmed.isEmpty() && !recovery.landmarkFound;
     }
@@ -174,7 +174,7 @@ final class Numbering {
     private void decideOnSame() {
         if (isUndecided) {
             isUndecided = false;
-            listener.onSameNumbering();
+            listener.onSameSequence();
         }
     }
 
@@ -210,7 +210,7 @@ final class Numbering {
     }
 
     /**
-     * Returns false for the copy of the last report that was asked for only to check the numbering.
+     * Returns false for the copy of the last report that was asked for only to check the sequence.
      *
      * @param message with no fingerprint if it is not a report
      */
@@ -222,7 +222,7 @@ final class Numbering {
             recovery.reportResent = true;
             recovery.firstResent = Math.min(recovery.firstResent, number);
         }
-        // No report had come in the old numbering, so one under a number that it had used is of another.
+        // No report had come in the old sequence, so one under a number that it had used is of another.
         if (message.isKnown()
                 && !landmark.isKnown()
                 && isUndecided
@@ -259,7 +259,7 @@ final class Numbering {
         if (unreadable.count(number)) {
             giveUp(number);
             unreadable.giveUpAsTooLong(number, recovery.landmarkGone);
-            // The bookmark would else stay before the numbering's first report, and this one would be missing again.
+            // The bookmark would else stay before the sequence's first report, and this one would be missing again.
             if (!landmark.isKnown() && latest.isKnown()) {
                 decideOnSame();
             }
@@ -341,7 +341,7 @@ final class Numbering {
         return Math.min(missing.first(), unconfirmed.first());
     }
 
-    /** A short gap comes before the check of the numbering. A long one would have to wait in memory for its result. */
+    /** A short gap comes before the check of the sequence. A long one would have to wait in memory for its result. */
     private Optional<NumberSet> owed() {
         boolean gapFirst = unconfirmed.isEmpty() || (!missing.isEmpty() && missing.size() <= MOST_IN_REQUEST);
         return Optional.of(gapFirst ? missing : unconfirmed).filter(set -> !set.isEmpty());
@@ -356,11 +356,11 @@ final class Numbering {
             int from = recovery.landmarkGone ? firstOwed() : missing.first();
             onLoss.accept(
                     from,
-                    "it began a new numbering with %s missing, from %d".formatted(messages(missingCount()), from));
+                    "it began a new sequence with %s missing, from %d".formatted(messages(missingCount()), from));
         } else if (!tailSeen) {
             onLoss.accept(
                     next,
-                    "it began a new numbering with no Logout seen, so any messages from %d on are gone"
+                    "it began a new sequence with no Logout seen, so any messages from %d on are gone"
                             .formatted(next));
         }
         recovery = new Recovery();
@@ -371,7 +371,7 @@ final class Numbering {
         conclude();
         next = first;
         rejectedReset = 0;
-        listener.onNewNumbering();
+        listener.onNewSequence();
     }
 
     private void advanceTo(int number) {
@@ -416,7 +416,7 @@ final class Numbering {
 
     private void onLandmarkGone() {
         recovery.landmarkGone = true;
-        unreadable.takeThoseOfOldNumbering().stream()
+        unreadable.takeThoseOfOldSequence().stream()
                 .filter(number -> number < next)
                 .forEach(number -> unconfirmed.add(number, number + 1));
         leaveOutTooLong();
@@ -475,10 +475,10 @@ final class Numbering {
             judgeUnproven();
         } else if (!isProved) {
             isUndecided = false;
-            listener.onNewNumbering();
+            listener.onNewSequence();
             listener.onEarlierLoss(
-                    next, "it began a new numbering with no Logout seen, so the end of the old one may be gone");
-            // A new numbering that has come this far has reports from early on. A store that was lost has only the
+                    next, "it began a new sequence with no Logout seen, so the end of the old one may be gone");
+            // A new sequence that has come this far has reports from early on. A store that was lost has only the
             // latest.
             if (recovery.skipped > 0 && recovery.firstSkipped < recovery.firstResent) {
                 listener.onLoss(
@@ -487,10 +487,10 @@ final class Numbering {
                                 .formatted(recovery.firstResent, messages(recovery.skipped)));
             } else if (recovery.firstUnshown < recovery.firstResent
                     && !recovery.landmarkRebuilt
-                    && !listener.isKnownNumbering()) {
+                    && !listener.isKnownSequence()) {
                 listener.onLoss(
                         recovery.firstUnshown,
-                        "it has no report from before %d, and its numbering may be a new one"
+                        "it has no report from before %d, and its sequence may be a new one"
                                 .formatted(recovery.firstResent));
             }
         }
