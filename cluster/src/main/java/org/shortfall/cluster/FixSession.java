@@ -1,6 +1,5 @@
 package org.shortfall.cluster;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -11,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -303,7 +303,8 @@ public record FixSession(
                     label + " is listed twice. A second copy needs another sender_comp_id or target_comp_id");
             for (FixSession other : sessions) {
                 Checks.require(
-                        !session.isCopiedBy(other) || session.accountsOfCopy(sessions).equals(other.accountsOfCopy(sessions)),
+                        !session.isCopiedBy(other)
+                                || session.accountsOfCopy(sessions).equals(other.accountsOfCopy(sessions)),
                         "copies %s and %s of FIX source %s list different accounts, but each copy must carry every report. Sessions that carry different trades belong to one copy"
                                 .formatted(session.copyName(), other.copyName(), session.source));
             }

@@ -21,8 +21,11 @@ final class FirstReportGate {
         }
     }
 
-    boolean needsBookmark() {
-        return isClosed && bookmark == null;
+    /** It waits for a short resend, so that it also names the earlier connections which that resend accounts for. */
+    boolean needsBookmark(long nowNs, boolean isResending) {
+        return isClosed
+                && bookmark == null
+                && (!isResending || nowNs - closedNs > Reporter.SHARD_PATIENCE.toNanos() / 2);
     }
 
     void onBookmarkSent(CompletableFuture<Reporter.Told> sent) {

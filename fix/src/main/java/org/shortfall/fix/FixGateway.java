@@ -185,7 +185,8 @@ public final class FixGateway implements AutoCloseable {
         if (folder.config().shardCount() > 1) {
             for (FixSession session : folder.config().fixSessions()) {
                 repeat(
-                        new SessionStateRelay(new CopyFinder(session, shards(), Scheduler.SYSTEM), shards(), node.shard())::tick,
+                        new SessionStateRelay(
+                                new CopyFinder(session, shards(), Scheduler.SYSTEM), shards(), node.shard())::tick,
                         RELAY_MS);
             }
         }

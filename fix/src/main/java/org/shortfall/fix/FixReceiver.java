@@ -256,7 +256,7 @@ final class FixReceiver {
         handshake = null;
         isAtEngine = false;
         refusal = "";
-        link = new Link(parts, done, earlier(done.copies(), done.connection));
+        link = new Link(parts, done, answers -> earlier(answers, done.connection));
         engine.requestImpliedBy(done.held.getFirst()).ifPresent(done.from::pass);
         boolean mustEnd = false;
         for (FixEnvelope message : done.held.subList(1, done.held.size())) {

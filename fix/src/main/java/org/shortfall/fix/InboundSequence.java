@@ -90,6 +90,7 @@ final class InboundSequence {
     private static final class Recovery {
         boolean landmarkFound;
         boolean landmarkGone;
+        boolean isReadAgain;
 
         /** What came in its place tells of the same trade in other words. */
         boolean landmarkRebuilt;
@@ -230,6 +231,18 @@ final class InboundSequence {
                 && !missing.contains(number)) {
             onLandmarkGone();
         }
+        // The last report can recur word for word in a new sequence. A report where only heartbeats had followed it
+        // shows that.
+        if (message.isKnown()
+                && recovery.landmarkFound
+                && !recovery.isReadAgain
+                && number > landmark.number()
+                && unconfirmed.contains(number)
+                && !missing.contains(number)) {
+            recovery.isReadAgain = true;
+            unconfirmed.add(1, landmark.number());
+            leaveOutTooLong();
+        }
         arrive(message);
         boolean latestIsVoid = !latest.isKnown() || (recovery.landmarkGone && latest.equals(landmark));
         if (message.isKnown() && (number >= latest.number() || latestIsVoid)) {
@@ -355,13 +368,11 @@ final class InboundSequence {
         if (hasGap()) {
             int from = recovery.landmarkGone ? firstOwed() : missing.first();
             onLoss.accept(
-                    from,
-                    "it began a new sequence with %s missing, from %d".formatted(messages(missingCount()), from));
+                    from, "it began a new sequence with %s missing, from %d".formatted(messages(missingCount()), from));
         } else if (!tailSeen) {
             onLoss.accept(
                     next,
-                    "it began a new sequence with no Logout seen, so any messages from %d on are gone"
-                            .formatted(next));
+                    "it began a new sequence with no Logout seen, so any messages from %d on are gone".formatted(next));
         }
         recovery = new Recovery();
         missing.clear();
@@ -404,8 +415,7 @@ final class InboundSequence {
 
     private void check(long fingerprint) {
         if (fingerprint == landmark.fingerprint()) {
-            // The rest of the answer is still awaited: a second copy may have had reports where the first had
-            // heartbeats.
+            // The rest of the answer is still awaited, as it may show the sequence to be another after all.
             unconfirmed.remove(Math.max(asked.last, landmark.number()) + 1, Integer.MAX_VALUE);
             recovery.landmarkFound = true;
         } else {

@@ -1,20 +1,22 @@
 package org.shortfall.fix;
 
-import java.util.OptionalInt;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Bookmark.Landmark;
-import org.shortfall.fix.PriorConnections.Earlier;
 import org.shortfall.fix.InboundSequence.Request;
+import org.shortfall.fix.PriorConnections.Earlier;
 import org.shortfall.model.Limits;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress.State;
@@ -64,6 +66,7 @@ final class Link {
     private final long connection;
     private final Parts parts;
     private final String sender;
+    private final Function<CopyFinder.Copies, List<Earlier>> earlierIn;
     private final PriorConnections prior;
     private final InboundSequence sequence;
     private final EarlyMessages early;
@@ -89,6 +92,7 @@ final class Link {
     private OptionalLong provedNs = OptionalLong.empty();
     private boolean hasToldLoss;
     private boolean hasCheckedEarlier;
+    private @Nullable CompletableFuture<CopyFinder.Copies> lateAnswers;
 
     /** What the shards have said of dismissals, on another thread. */
     private final Queue<Integer> writeOffs = new ConcurrentLinkedQueue<>();
@@ -96,7 +100,9 @@ final class Link {
     private Status reported;
     private CompletableFuture<Reporter.Told> told = new CompletableFuture<>();
 
-    Link(Parts parts, Handshake handshake, List<Earlier> earlier) {
+    Link(Parts parts, Handshake handshake, Function<CopyFinder.Copies, List<Earlier>> earlierIn) {
+        this.earlierIn = earlierIn;
+        List<Earlier> earlier = earlierIn.apply(handshake.copies());
         this.parts = parts;
         wholeNs = nowNs();
         from = handshake.from;
@@ -112,13 +118,28 @@ final class Link {
         early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message, from.clearance())));
         pulse = new Pulse(
                 wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
-        sequence =
-                new InboundSequence(prior.start(), parts.config.isKnownToResend(), parts.unreadable, new Findings());
+        sequence = new InboundSequence(prior.start(), parts.config.isKnownToResend(), parts.unreadable, new Findings());
         latestLogon = logon.number();
         sequence.onLogon(logon.number(), reset, false);
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
         send(reported);
+        askAgainUnlessWhole(handshake.copies());
+    }
+
+    /** A shard that did not answer at the Logon may be the only one that knows of an earlier connection. */
+    private void askAgainUnlessWhole(CopyFinder.Copies answers) {
+        lateAnswers = answers.byShard().stream().allMatch(Optional::isPresent)
+                ? null
+                : parts.reporter.copies(Reporter.SHARD_PATIENCE).thenApply(again -> again.orElse(answers));
+    }
+
+    private void takeLateAnswers() {
+        if (lateAnswers != null && lateAnswers.isDone()) {
+            CopyFinder.Copies answers = lateAnswers.join();
+            hasCheckedEarlier &= !prior.learnOf(earlierIn.apply(answers));
+            askAgainUnlessWhole(answers);
+        }
     }
 
     /** Whether it is a copy of a message that has come before. */
@@ -240,12 +261,14 @@ final class Link {
      */
     Optional<Request> askOrAnswer() {
         long nowNs = nowNs();
+        takeLateAnswers();
         Optional<Request> due = resends.due(wanted(), nowNs);
         if (wanted().isEmpty() && !reported.isLast() && pulse.takeProd(nowNs)) {
             due = Optional.of(new Request(latestLogon, latestLogon));
         }
         due.ifPresent(sequence::onAsked);
-        if (firstReport.needsBookmark() && sequence.bookmark().landmark().isKnown()) {
+        if (firstReport.needsBookmark(nowNs, sequence.hasGap())
+                && sequence.bookmark().landmark().isKnown()) {
             report(reported.state());
             firstReport.onBookmarkSent(told);
         }

@@ -1,16 +1,18 @@
 package org.shortfall.fix;
 
-import java.util.OptionalInt;
 import static java.util.Comparator.comparingInt;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionProgress;
@@ -66,6 +68,9 @@ final class PriorConnections {
 
     /** The numbers of their last reports that need not be asked for again. */
     private final Set<Integer> checked = new HashSet<>();
+
+    /** What a shard has told only after the Logon. Nothing but a resent report accounts for these. */
+    private final List<Earlier> late = new ArrayList<>();
 
     /** Those whose Logon had a number under which a report has come. */
     private final Set<Long> reused = new HashSet<>();
@@ -179,6 +184,18 @@ final class PriorConnections {
                 .forEach(each -> reused.add(each.connection));
         isProved |= earlier.stream().anyMatch(each -> each.bookmark.landmark().equals(report));
         takeUp(each -> each.bookmark.landmark().equals(report));
+        takeUp(late, each -> each.bookmark.landmark().equals(report));
+    }
+
+    /** Takes a later answer of the shards. Returns whether it has a connection with a report to check. */
+    boolean learnOf(List<Earlier> known) {
+        List<Earlier> news = known.stream()
+                .filter(each -> each.bookmark.landmark().isKnown() && each.bookmark.next() <= logonNumber)
+                .filter(each -> !earlier.contains(each) && !late.contains(each))
+                .toList();
+        late.addAll(news);
+        news.stream().filter(each -> continued.contains(each.connection)).forEach(this::addContinued);
+        return !news.isEmpty();
     }
 
     /**
@@ -186,8 +203,9 @@ final class PriorConnections {
      * and the basis did not. If that report comes again, the connection was of this sequence.
      */
     OptionalInt nextToCheck() {
-        return earlier.stream()
-                .filter(each -> each.isOpen() && !continued.contains(each.connection) && each.bookmark.next() <= logonNumber)
+        return Stream.concat(earlier.stream(), late.stream())
+                .filter(each ->
+                        each.isOpen() && !continued.contains(each.connection) && each.bookmark.next() <= logonNumber)
                 .map(each -> each.bookmark.landmark())
                 .filter(last -> last.isKnown() && !checked.contains(last.number()))
                 .mapToInt(Landmark::number)
@@ -196,7 +214,7 @@ final class PriorConnections {
 
     /** The counterparty has answered for these numbers, or will not. {@code to} is exclusive. */
     void onChecked(int first, int to) {
-        earlier.stream()
+        Stream.concat(earlier.stream(), late.stream())
                 .map(each -> each.bookmark.landmark().number())
                 .filter(number -> first <= number && number < to)
                 .forEach(checked::add);
@@ -237,12 +255,20 @@ final class PriorConnections {
 
     /** A shard that was down may know only a connection that they took up in their turn. */
     private void takeUp(Predicate<Earlier> test) {
-        for (Earlier each : earlier) {
+        takeUp(earlier, test);
+    }
+
+    private void takeUp(List<Earlier> among, Predicate<Earlier> test) {
+        for (Earlier each : among) {
             if (test.test(each) && !continued.contains(each.connection)) {
-                each.continues.forEach(continued::addLast);
-                continued.addLast(each.connection);
+                addContinued(each);
             }
         }
+    }
+
+    private void addContinued(Earlier one) {
+        one.continues.forEach(continued::addLast);
+        continued.addLast(one.connection);
         while (continued.size() > SessionProgress.MOST_CONTINUED) {
             continued.removeFirst();
         }

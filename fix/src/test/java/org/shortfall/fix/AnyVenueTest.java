@@ -89,7 +89,7 @@ class AnyVenueTest {
 
     /** The shards list its connections in different orders. */
     @ParameterizedTest
-    @ValueSource(longs = {1348, 1952, 3262, 7499})
+    @ValueSource(longs = {1348, 1952, 3262, 4200, 4431, 7499, 9515})
     void seedsThatOnceFlaggedAWellBehavedVenue(long seed) {
         try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED)) {
             assertThat(run.play()).isEqualTo(4);

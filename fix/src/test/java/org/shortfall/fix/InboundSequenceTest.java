@@ -232,8 +232,7 @@ class InboundSequenceTest {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "Reports that are lost before a sequence's first has come are gap-filled just as failed Logons are",
+            value = "Reports that are lost before a sequence's first has come are gap-filled just as failed Logons are",
             withExceptions = AssertionError.class)
     void aStoreThatIsLostBeforeASequencesFirstReportIsALoss() {
         logOn();
@@ -273,6 +272,19 @@ class InboundSequenceTest {
         logOn();
         resend(1, true);
         assertThat(sequence.wanted()).contains(new Request(3, 3));
+    }
+
+    @Test
+    void aNewSequenceThatRepeatsTheLastReportIsFoundOutByTheReportAfterIt() {
+        logOn();
+        deliver(make(true));
+        deliver(make(false));
+        sequence.onLogout();
+        day.set(0, 70L);
+        day.set(2, 71L);
+        logOn();
+        resend(100, true);
+        assertThat(booked).contains(70L, 71L);
     }
 
     @Test

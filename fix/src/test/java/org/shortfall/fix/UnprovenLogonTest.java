@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.SessionHours;
 
@@ -104,10 +105,28 @@ class UnprovenLogonTest {
     }
 
     @Test
-    void aVenueThatNeverResendsIsQuietAfterALogout() {
+    @ExpectedToFail(
+            value = "It sends just what a venue sends that goes on with its sequence after a Logout",
+            withExceptions = AssertionError.class)
+    void aNewSequenceThatReachesTheOldNumberAfterALogoutAndResendsNothingIsALoss() {
+        int next = logOutWhenIdle();
+        venue.renumber();
+        trade(next - 1);
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    private int logOutWhenIdle() {
         logOn(false, false);
         trade(3);
+        time.pass(Duration.ofMillis(2500));
         venue.logOut();
+        return venue.nextNumber();
+    }
+
+    @Test
+    void aVenueThatNeverResendsIsQuietAfterALogout() {
+        logOutWhenIdle();
         returnElsewhere();
         assertThat(cluster.gaps()).isEmpty();
     }

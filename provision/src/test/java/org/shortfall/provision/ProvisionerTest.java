@@ -70,7 +70,8 @@ class ProvisionerTest {
                         .withDelivery("b", false, "Mon 09:30-16:00 UTC", List.of("2027-01-18"), List.of("A*"))
                         .withReports("legs", true));
         assertThatThrownBy(() -> read(TOPOLOGY + stated.replace(" UTC", ""))).hasMessageContaining("nyse's hours");
-        assertThatThrownBy(() -> read(TOPOLOGY + stated + session.replace("NYSEDC", "OTHER"))).hasMessageContaining("list different accounts");
+        assertThatThrownBy(() -> read(TOPOLOGY + stated + session.replace("NYSEDC", "OTHER")))
+                .hasMessageContaining("list different accounts");
         assertThatThrownBy(() -> read(TOPOLOGY + session + session)).hasMessageContaining("listed twice");
         assertThatThrownBy(() -> read(TOPOLOGY + session.replace("4.2", "5.0"))).hasMessageContaining("not 4.2 or 4.4");
     }
