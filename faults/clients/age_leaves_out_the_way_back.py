@@ -10,7 +10,7 @@ from clientrig import BASE, CONTROL, Cluster, Feed, Proxy, fill, run, until
 def case():
     with Cluster() as c:
         c.stock(feed="main")
-        c.post("accounts", [dict(account="A", cash="1000")])
+        c.post("accounts", [dict(account="A", cash="1000", complete=True)])
         c.post("fills", [fill(1, "A")])
         for node in c.nodes:
             Feed(c, node, dict(ELM="100"))

@@ -8,7 +8,7 @@ from clientrig import CONTROL, Cluster, run
 def case():
     with Cluster(cuttable=True) as c:
         c.stock()
-        c.post("accounts", [dict(account="A", cash="1000")])
+        c.post("accounts", [dict(account="A", cash="1000", complete=True)])
         token = c.get("accounts/A", "c1")["token"]
         c.cut_c()
         time.sleep(1 if CONTROL else 0)

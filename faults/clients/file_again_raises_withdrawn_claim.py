@@ -10,7 +10,7 @@ def case():
     with Cluster() as c:
         today, opened, path = iso()[:10], iso(-86400), c.top + "/day.csv"
         c.stock("ELM")
-        c.post("accounts", [dict(account=name, cash="100000", as_of=opened) for name in NAMES])
+        c.post("accounts", [dict(account=name, cash="100000", as_of=opened, complete=True) for name in NAMES])
         heading, cell = ("", "") if CONTROL else (",Asset Class", ",STK")
         open(path, "w").write(
             f"source,trade_date,exec_id,account,side,instrument,quantity,price{heading}\n"

@@ -7,7 +7,7 @@ from clientrig import CONTROL, Cluster, fill, run
 def case():
     with Cluster(cuttable=True) as c:
         c.stock()
-        c.post("accounts", [dict(account="A", cash="1000")])
+        c.post("accounts", [dict(account="A", cash="1000", complete=True)])
         c.get("accounts/A", "c1")
         c.cut_c()
         c.post("fills", [fill(1, "A")])

@@ -10,7 +10,7 @@ def case():
         names = ["TINY%d" % i for i in range(3 if CONTROL else 10)] + ["WHALE"]
         for name in names:
             c.stock(name)
-        c.post("accounts", [dict(account="A", cash="1000000")])
+        c.post("accounts", [dict(account="A", cash="1000000", complete=True)])
         c.post(
             "positions",
             [dict(account="A", instrument=name, quantity=10000 if name == "WHALE" else 1) for name in names],

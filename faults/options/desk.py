@@ -119,10 +119,10 @@ class Desk:
         assert code == 200 and all(r["status"] == "saved" for r in reply["results"]), (kind, code, reply)
 
     def open(self, account, cash, as_of, **held):
-        self.post("accounts", dict(account=account, cash=str(cash), as_of=as_of))
+        self.post("accounts", dict(account=account, cash=str(cash), as_of=as_of, complete=not held))
         if held:
             self.post(
-                "positions", *[dict(account=account, instrument=k, quantity=v, as_of=as_of) for k, v in held.items()]
+                "positions", *[dict(account=account, instrument=k, quantity=v, as_of=as_of, complete=True) for k, v in held.items()]
             )
 
     def stocks(self, time=None, **prices):

@@ -176,7 +176,7 @@ class Cluster:
 
     def book(self):
         self.post("instruments", dict(instrument="ELM", kind="stock", price="100"))
-        self.post("accounts", dict(account="A", cash="1000"))
+        self.post("accounts", dict(account="A", cash="1000", complete=True))
 
     def fill(self, sequence, source="v", quantity=1, **options):
         return self.call(

@@ -24,7 +24,7 @@ final class QuickStart {
                 FeedPublisher feed = client.feed(Instrument.MAIN_FEED)) {
             client.submitAll(List.of(
                             Instrument.stock("ACME", 50 * Decimals.ONE),
-                            new Account("KESTREL", Method.RULES, new BigDecimal("10000"))))
+                            Account.complete("KESTREL", Method.RULES, new BigDecimal("10000"))))
                     .join();
 
             long nowNs = Clock.SYSTEM.wallNs();

@@ -50,7 +50,7 @@ class ActionsAuditTest {
                 account("A", 0),
                 new OpeningPosition("A", "", "ACME", 101),
                 new OpeningPosition("A", "", "CALL", 2),
-                Split.now("actions", 1, "ACME", 3, 2, 50),
+                Split.inEffect("actions", 1, "ACME", 3, 2, 50),
                 new PriceConfirmation("CALL", "ann", "not adjusted", 50));
         List<Input> afternoon = List.of(
                 new Fill("venue", 1, "A", "", "ACME", 1, 80 * ONE, 40),
@@ -99,7 +99,7 @@ class ActionsAuditTest {
                             account("A", 0),
                             new Fill("venue", 1, "A", "", "OIL", 1, 70 * ONE, 10),
                             new Fill("venue", 2, "A", "", "ACME", 5, 100 * ONE, 60),
-                            Split.now("actions", 1, "ACME", 3, 1, 50),
+                            Split.inEffect("actions", 1, "ACME", 3, 1, 50),
                             new Expiry("OIL", 71 * ONE),
                             new Fill("venue", 3, "A", "", "ACME", 1000, 297 * ONE, 40),
                             new Fill("venue", 4, "A", "", "OIL", 2, 68 * ONE, 40))));
@@ -124,7 +124,7 @@ class ActionsAuditTest {
                             Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 120 * ONE),
                             account("A", 0),
                             new OpeningPosition("A", "", "CALL", -2),
-                            Split.now("actions", 1, "ACME", 2, 1, 50),
+                            Split.inEffect("actions", 1, "ACME", 2, 1, 50),
                             stock("NEWCO", 45),
                             Instrument.option("CALL", Kind.CALL, 3 * ONE, "NEWCO", 60 * ONE))));
         }
@@ -139,7 +139,7 @@ class ActionsAuditTest {
                 Instrument.option("CALL", Kind.CALL, 30 * ONE, "ACME", 90 * ONE),
                 account("A", 0),
                 new OpeningPosition("A", "", "ACME", 101),
-                Split.now("actions", 1, "ACME", 3, 2, 50),
+                Split.inEffect("actions", 1, "ACME", 3, 2, 50),
                 new Fill("venue", 1, "A", "", "CALL", 10, 20 * ONE, 60),
                 new OptionAdjustment("CALL", null, 60 * ONE, Multiplier.of(150), null, 50, 70),
                 new Dividend("dividends", 1, "ACME", ONE, 80),
@@ -172,7 +172,7 @@ class ActionsAuditTest {
                 account("A", 0),
                 new OpeningPosition("A", "", high, 10),
                 new Fill("venue", 1, "A", "", low, -3, 71 * ONE, 40),
-                Split.now("actions", 1, "ACME", 2, 1, 50));
+                Split.inEffect("actions", 1, "ACME", 2, 1, 50));
 
         assertThat(files.why("A", 6, 8).instruments())
                 .filteredOn(mover -> mover.equity().signum() != 0)

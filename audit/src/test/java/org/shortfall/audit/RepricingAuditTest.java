@@ -32,7 +32,7 @@ class RepricingAuditTest {
                     List.of(
                             stock("ACME", 100),
                             Instrument.option("PUT", Kind.PUT, 4 * ONE, "ACME", 100 * ONE),
-                            new Account("A", Method.PORTFOLIO, BigDecimal.ZERO),
+                            Account.complete("A", Method.PORTFOLIO, BigDecimal.ZERO),
                             new OpeningPosition("A", "", "PUT", -1),
                             new Tick("PUT", 4 * ONE + ONE / 100, 1),
                             new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, 20 * ONE), 100 * ONE))));

@@ -1,5 +1,7 @@
 package org.shortfall.cli;
 
+import org.shortfall.client.Ack;
+import org.shortfall.model.LoadNotice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -92,12 +94,18 @@ final class LoadCommand extends Subcommand {
                             + " is right. A row needs one to change what is stored, and never replaces a later one.")
     private @Nullable String statedAt;
 
+    @Option(
+            names = "--complete",
+            description = "This file of accounts or positions is the last part of its accounts' openings."
+                    + " Until a file says so, they are flagged half_loaded.")
+    private boolean complete;
+
     private List<Instrument> defined = List.of();
 
     @Override
     protected void run() throws IOException {
-        if (asOf != null && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
-            throw new InvalidInputException("--as-of is only for accounts and positions");
+        if ((asOf != null || complete) && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
+            throw new InvalidInputException((complete ? "--complete" : "--as-of") + " is only for accounts and positions");
         }
         if (statedAt != null && !kind.columns().contains(Stated.COLUMN)) {
             throw new InvalidInputException("a file of " + kind + " has no " + Stated.COLUMN);
@@ -131,6 +139,7 @@ final class LoadCommand extends Subcommand {
                 check = FileCheck.of(file, defined, progress);
                 if (check.badRows().isEmpty()) {
                     expected.check(check.totals());
+                    check.requireTimes();
                 }
             } catch (InvalidInputException e) {
                 throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
@@ -177,7 +186,21 @@ final class LoadCommand extends Subcommand {
                 }
             }
             requireNone(changed, path + " changed while it was loaded, and now has");
+            endOpenings(cluster, check, upload);
             return upload;
+        }
+    }
+
+    /** An account that lacks one of its rows is not complete, whatever the option says. */
+    private void endOpenings(ShortfallClient cluster, FileCheck check, Upload upload) {
+        Set<String> completed = complete ? check.holders() : check.completed();
+        List<LoadNotice> ends = completed.stream()
+                .filter(account -> !upload.lacksARowOf(account))
+                .map(LoadNotice::endOfOpening)
+                .toList();
+        cluster.submitAll(ends).join().forEach(Ack::requireNotRefused);
+        if (completed.isEmpty() && check.isAnOpening()) {
+            err().println("A new account is flagged half_loaded until a file that names it is loaded with --complete.");
         }
     }
 

@@ -1,5 +1,7 @@
 package org.shortfall.cli;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class Upload {
     private final long[] outcomes = new long[Outcome.values().length];
     private final BadRows unsaved = new BadRows();
 
+    private final Set<String> lacking = new HashSet<>();
     private volatile @Nullable ShortfallException failure;
 
     Upload(Pace pace, LongConsumer progress) {
@@ -60,6 +63,10 @@ final class Upload {
         return unsaved;
     }
 
+    boolean lacksARowOf(String account) {
+        return lacking.contains(account);
+    }
+
     private void start(ShortfallClient client, Batch batch) {
         requireNoFailure();
         pace.awaitRoom(roundTripsOf(batch.inputs.getFirst(), client.cluster().shardCount()));
@@ -78,6 +85,9 @@ final class Upload {
             Ack ack = ended.acks[row];
             if (ack != null) {
                 tally(ack, ended.lines[row]);
+                if (ack.isLacking() && ended.inputs.get(row) instanceof Input.ForAccount own) {
+                    lacking.add(own.account());
+                }
             }
         }
     }

@@ -82,6 +82,8 @@ class ArchitectureTest {
                 .that()
                 .resideInAPackage("org.shortfall.ledger.*..")
                 .and()
+                .resideOutsideOfPackage("org.shortfall.ledger.legacy")
+                .and()
                 .resideOutsideOfPackages(backOffice)
                 .and()
                 .haveNameNotMatching(".*Test(\\$.*)?")

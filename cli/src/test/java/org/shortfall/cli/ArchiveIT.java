@@ -41,7 +41,7 @@ class ArchiveIT {
         List<Node> nodes = startWithFrequentSnapshots(folder);
         long early;
         try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
-            client.submit(new Account("EARLY", Method.RULES, BigDecimal.valueOf(100)))
+            client.submit(Account.complete("EARLY", Method.RULES, BigDecimal.valueOf(100)))
                     .join();
             early = deposit(client, 1, 23).tag().position();
             deposit(client, 2, 1000);
@@ -68,7 +68,7 @@ class ArchiveIT {
         List<Node> nodes = startWithFrequentSnapshots(folder);
         Path identity = temp.resolve("archive/a1/identity");
         try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
-            client.submit(new Account("EARLY", Method.RULES, BigDecimal.valueOf(100)))
+            client.submit(Account.complete("EARLY", Method.RULES, BigDecimal.valueOf(100)))
                     .join();
             long early = deposit(client, 1, 23).tag().position();
             deposit(client, 2, 1000);

@@ -111,7 +111,7 @@ class DarkDropCopyIT {
         cluster.up();
         cluster.output("load", "instruments", FILES.resolve("instruments.csv"));
         Instant lastClose = Instant.now().minus(Duration.ofHours(16));
-        cluster.output("load", "accounts", FILES.resolve("accounts.csv"), "--as-of", lastClose);
+        cluster.output("load", "accounts", FILES.resolve("accounts.csv"), "--as-of", lastClose, "--complete");
         cluster.output(
                 "load",
                 "positions",

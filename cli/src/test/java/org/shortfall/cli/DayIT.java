@@ -120,7 +120,7 @@ class DayIT {
                 "instruments",
                 Files.readString(FILES.resolve("instruments.csv")).replace("TUESDAY", tuesday.toString()));
         cluster.load("scenarios", VECTOR + "140,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15");
-        cluster.output("load", "accounts", FILES.resolve("accounts.csv"));
+        cluster.output("load", "accounts", FILES.resolve("accounts.csv"), "--complete");
         cluster.output(
                 onBrokersFile("load", "positions", FILES.resolve("friday-positions.csv"), "--column=book=Strategy"));
         token = cluster.output("token", "issue", "venues", "--roles", "fills", "--sources", "*")

@@ -70,7 +70,8 @@ class ExampleIT {
 
         Path cash = Files.writeString(
                 folder.resolve("cash.csv"), "source;sequence;account;amount\nbank;1;LONG;1.000,50\nbank;2;NEW;5");
-        cluster.output("load", "cash", cash);
+        assertThat(cluster.run("load", "cash", cash).err()).contains("nothing was loaded", "--set date=");
+        cluster.output("load", "cash", cash, "--set", "date=2020-04-21");
         JsonNode after = answer("LONG");
         assertThat(after.get("equity").textValue()).isEqualTo("13500.50");
         assertThat(cluster.output("get", "LONG", "--at", before)).contains("12,500.00");
@@ -93,7 +94,7 @@ class ExampleIT {
 
         cluster.load(
                 "splits",
-                "source,sequence,instrument,new_shares,old_shares,effective\nold,2,PENNY,1,5,2021-01-04T14:30:00Z\nold,1,PENNY,1,2,2020-01-06T14:30:00Z");
+                "source,sequence,instrument,new_shares,old_shares,effective\nold,2,PENNY,1,5,2021-01-04T14:30:00Z\nold,1,PENNY,1,2,2020-06-08T14:30:00Z");
         assertThat(figures("PENNY")).isEqualTo("100000.00 25000.00");
 
         cluster.load("prices", "instrument,price\nCL,-22");
@@ -204,7 +205,7 @@ class ExampleIT {
     private Shell.Result loadFills(String rows) throws IOException {
         Path file = Files.writeString(
                 folder.resolve("fills.csv"), "source,sequence,account,instrument,quantity,price\n" + rows);
-        Shell.Result result = cluster.run("load", "fills", file);
+        Shell.Result result = cluster.run("load", "fills", file, "--set", "date=2020-04-20");
         assertThat(result.exitCode()).isOne();
         return result;
     }

@@ -185,8 +185,8 @@ class RefusalsTest {
                         "splits",
                         split + "CALL",
                         "CALL is not a stock, so it can't split",
-                        new Split("s", 1, "CALL", 2, 1, 1, 1)),
-                bad("splits", split + "NONE", "instrument NONE is not defined", new Split("s", 1, "NONE", 2, 1, 1, 1)),
+                        new Split("s", 1, "CALL", 2, 1, 1, 2)),
+                bad("splits", split + "NONE", "instrument NONE is not defined", new Split("s", 1, "NONE", 2, 1, 1, 2)),
                 bad(
                         "expiries",
                         "instrument=CALL,price=-1",

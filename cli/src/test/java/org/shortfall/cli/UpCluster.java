@@ -1,5 +1,9 @@
 package org.shortfall.cli;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Instant;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +25,7 @@ final class UpCluster implements AutoCloseable {
 
     final Path path;
 
+    private final Map<String, Instant> firstLoaded = new ConcurrentHashMap<>();
     private final Path scratch;
     private final int shards;
     private final List<ProcessHandle> processes = new ArrayList<>();
@@ -114,8 +119,24 @@ final class UpCluster implements AutoCloseable {
         return new ObjectMapper().readTree(output(followedBy(arguments, "--json")));
     }
 
+    /** A file of positions completes its accounts. Rows that need a time and have no such column are from when they were first loaded. */
     String load(String kind, String csv) throws IOException {
-        return output("load", kind, Files.writeString(scratch.resolve(kind + ".csv"), csv));
+        Path file = Files.writeString(scratch.resolve(kind + ".csv"), dated(kind, csv));
+        return kind.equals("positions") ? output("load", kind, file, "--complete") : output("load", kind, file);
+    }
+
+    String dated(String kind, String csv) {
+        String header = csv.lines().findFirst().orElseThrow();
+        String column = kind.equals("splits") ? "effective" : "time";
+        if (!Set.of("fills", "cash", "exercises", "assignments", "splits").contains(kind)
+                || header.matches(".*(time|date|effective|currency).*")) {
+            return csv;
+        }
+        Instant now = Instant.now();
+        return csv.lines()
+                .skip(1)
+                .map(row -> row + "," + firstLoaded.computeIfAbsent(row, _ -> now))
+                .collect(Collectors.joining("\n", header + "," + column + "\n", "\n"));
     }
 
     /** Loads a file that changes what is stored. */

@@ -40,6 +40,11 @@ public record Ack(
         return outcome.isSuperseded(reason);
     }
 
+    /** The shard has neither this input nor a later one in its place. */
+    public boolean isLacking() {
+        return outcome == Outcome.CONFLICT || (outcome == Outcome.REFUSED && !isSuperseded());
+    }
+
     /** Throws {@link InvalidInputException}, with the reason, if the input was refused. */
     public void requireNotRefused() {
         if (outcome == Outcome.REFUSED) {

@@ -68,7 +68,7 @@ final class FixCluster implements AutoCloseable {
 
     /** Opens an account with no cash. */
     Messages buyer(FixSession session, String account) {
-        client.submit(new Account(account, Method.RULES, BigDecimal.ZERO)).join();
+        client.submit(Account.complete(account, Method.RULES, BigDecimal.ZERO)).join();
         return Messages.buying(session.fixVersion(), account, "ACME");
     }
 

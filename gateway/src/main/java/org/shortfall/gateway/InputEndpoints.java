@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import org.shortfall.model.LoadNotice;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.HashMap;
@@ -125,13 +126,17 @@ record InputEndpoints(
         });
     }
 
-    /** A row may give its account's cut-off. Those are set first, and an account whose cut-off is refused gets no row. */
+    /**
+     * A row may give its account's cut-off. Those are set first, and an account whose cut-off is refused gets no row. A row may also
+     * say that this call completes its account's opening.
+     */
     private HttpRoute openings(String path, RowKind kind) {
-        List<String> fields =
-                Stream.concat(kind.columns().stream(), Stream.of(AS_OF)).toList();
+        List<String> fields = Stream.concat(kind.columns().stream(), Stream.of(AS_OF))
+                .toList();
         return HttpRoute.post(path, Role.ADMIN, call -> {
             Map<String, CutOff> cutOffs = new LinkedHashMap<>();
             Set<String> undated = new LinkedHashSet<>();
+            Set<String> completed = new LinkedHashSet<>();
             List<Input> inputs = JsonBody.read(
                     call,
                     body -> body.rows(fields, row -> {
@@ -145,10 +150,13 @@ record InputEndpoints(
                         } else if (kind == RowKind.POSITIONS) {
                             undated.add(row.name("account"));
                         }
+                        if (row.completesOpening()) {
+                            completed.add(row.name("account"));
+                        }
                         return kind.read(row);
                     }));
             undated.removeAll(cutOffs.keySet());
-            if (cutOffs.isEmpty() && undated.isEmpty()) {
+            if (cutOffs.isEmpty() && undated.isEmpty() && completed.isEmpty()) {
                 return submit(admin, call, inputs);
             }
             ListChecks.requireSendable(inputs);
@@ -156,11 +164,32 @@ record InputEndpoints(
             List<Input.ForAccount> first = Stream.<Input.ForAccount>concat(
                             cutOffs.values().stream(), undated.stream().map(UnknownTime::ofPositions))
                     .toList();
-            return reply(
-                    call,
-                    send(admin, call, List.copyOf(first))
-                            .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS));
+            CompletableFuture<List<Ack>> sent = first.isEmpty()
+                    ? send(admin, call, inputs)
+                    : send(admin, call, List.copyOf(first))
+                            .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS);
+            return reply(call, sent.thenComposeAsync(acks -> endOpenings(call, completed, inputs, acks), Gateway.WORKERS));
         });
+    }
+
+    /** An account that lacks one of its rows is not complete. The acknowledgements come back with a token that covers the ends too. */
+    private CompletableFuture<List<Ack>> endOpenings(
+            HttpCall call, Set<String> completed, List<Input> inputs, List<Ack> acks) {
+        for (int row = 0; row < acks.size(); row++) {
+            if (acks.get(row).isLacking()) {
+                completed.remove(((Input.ForAccount) inputs.get(row)).account());
+            }
+        }
+        if (completed.isEmpty()) {
+            return CompletableFuture.completedFuture(acks);
+        }
+        return send(admin, call, completed.stream().<Input>map(LoadNotice::endOfOpening).toList())
+                .thenApply(ends -> {
+                    Token after = AckReplies.tokenOf(ends, call.emptyToken());
+                    return acks.stream()
+                            .map(ack -> new Ack(ack.outcome(), ack.reason(), ack.token().merge(after), ack.answer(), ack.resent()))
+                            .toList();
+                });
     }
 
     private CompletableFuture<List<Ack>> sendAfterCutOffs(

@@ -66,7 +66,7 @@ class ActionsApiTest {
         publish(1, "110", before);
         awaitEquity("FED", "11000.00");
         try (ShortfallClient client = client()) {
-            Split split = Split.now("fed", 1, "FED", 1, 2, Times.toNs(before.plusSeconds(1)));
+            Split split = Split.inEffect("fed", 1, "FED", 1, 2, Times.toNs(before.plusSeconds(1)));
             assertThat(client.submit(split).join().outcome()).isEqualTo(Outcome.SAVED);
         }
         assertFigures("FED", "11000.00", "2750.00");

@@ -28,7 +28,7 @@ class BadTickTest {
                 FeedPublisher feed = client.feed(Instrument.MAIN_FEED)) {
             client.submitAll(List.of(
                             Instrument.stock("ACME", 50 * Decimals.ONE),
-                            new Account("A", Method.RULES, BigDecimal.ZERO)))
+                            Account.complete("A", Method.RULES, BigDecimal.ZERO)))
                     .join();
             client.submit(new OpeningPosition("A", "", "ACME", 1)).join();
 

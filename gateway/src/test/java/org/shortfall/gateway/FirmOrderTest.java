@@ -149,7 +149,7 @@ class FirmOrderTest {
                 new ApiTokens(admin).issue("leaver", Set.of(Role.READ)).join().secret();
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
-            assertThatThrownBy(sender.submit(Split.now("ops", 1, "SPLIT", 4, 1, Clock.SYSTEM.wallNs()))::join)
+            assertThatThrownBy(sender.submit(Split.inEffect("ops", 1, "SPLIT", 4, 1, Clock.SYSTEM.wallNs()))::join)
                     .hasMessageContaining("shard 2 will get it");
             assertThat(new ApiTokens(sender).revoke("leaver").join()).containsExactlyInAnyOrder("a2", "b2", "c2");
         }
@@ -317,7 +317,7 @@ class FirmOrderTest {
         admin.submit(Instrument.stock(stock, 100 * ONE)).join();
         for (String holder : holders) {
             admin.submitAll(List.of(
-                            new Account(holder, Method.RULES, BigDecimal.ZERO),
+                            Account.complete(holder, Method.RULES, BigDecimal.ZERO),
                             new OpeningPosition(holder, "", stock, 100)))
                     .join();
         }

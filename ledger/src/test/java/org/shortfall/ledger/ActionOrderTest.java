@@ -547,28 +547,46 @@ class ActionOrderTest {
 
     @ParameterizedTest
     @CsvSource({"100, true", "81, false"})
-    void aPriceThatIgnoresASplitWithNoTimeFlagsOpeningsWithNoCutOff(String price, boolean flagged) {
-        desk.send(new OpeningPosition("C", "", "X", 1250));
-        desk.send(Split.now("actions", 1, "X", 5, 4, 100 * SECOND));
-        restart(desk);
+    void inVersion5APriceThatIgnoresASplitWithNoTimeFlagsOpeningsWithNoCutOff(String price, boolean flagged) {
+        Desk old = new Desk(Version.V5, stock("X", 100), account("B", 0), account("C", 0));
+        old.tick("X", "100", 1);
+        old.clock(100);
+        old.send(new OpeningPosition("C", "", "X", 1250));
+        old.send(new Split("actions", 1, "X", 5, 4, 100 * SECOND, 100 * SECOND));
+        restart(old);
 
-        desk.tick("X", price, 101);
+        old.tick("X", price, 101);
 
-        assertThat(doubts(desk, "C").contains(Reason.Cause.UNDATED_OPENING)).isEqualTo(flagged);
-        assertThat(doubts(desk, "B")).isEmpty();
+        assertThat(doubts(old, "C").contains(Reason.Cause.UNDATED_OPENING)).isEqualTo(flagged);
+        assertThat(doubts(old, "B")).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "until the next price, a split with no time converts an opening with no cut-off that has it already",
-            withExceptions = AssertionError.class)
-    void soDoesTheSplitItself() {
+    void aSplitWithNoTimeIsRefusedAndFlagsItsHoldersUntilItComesWithOne() {
+        desk.send(CutOff.ofOpening("C", 60 * SECOND));
         desk.send(new OpeningPosition("C", "", "X", 1250));
-        desk.send(Split.now("actions", 1, "X", 5, 4, 100 * SECOND));
 
-        assertThat(desk.quantity("C", "X") == 1250 || !doubts(desk, "C").isEmpty())
-                .isTrue();
+        assertThat(desk.refusal(new Split("actions", 1, "X", 5, 4, 100 * SECOND, 100 * SECOND)))
+                .startsWith("effective is missing");
+        assertThat(desk.quantity("C", "X")).isEqualTo(1250);
+        assertThat(doubts(desk, "C")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+        assertThat(desk.send(Split.inEffect("actions", 1, "X", 5, 4, 50 * SECOND))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.quantity("C", "X")).isEqualTo(1250);
+        assertThat(doubts(desk, "C")).isEmpty();
+    }
+
+    @Test
+    void anOpeningNeedsItsCutOffOnceItsStockHasHadAnAction() {
+        desk.send(Split.inEffect("actions", 1, "X", 5, 4, 50 * SECOND));
+        OpeningPosition held = new OpeningPosition("C", "", "X", 1000);
+
+        assertThat(desk.refusal(held)).contains("--as-of");
+        assertThat(desk.send(new OpeningPosition("A", "", "X", 1000))).isEqualTo(Outcome.DUPLICATE);
+
+        desk.send(CutOff.ofOpening("C", 40 * SECOND));
+        assertThat(desk.send(held)).isEqualTo(Outcome.SAVED);
+        assertThat(desk.quantity("C", "X")).isEqualTo(1250);
     }
 
     @Test
@@ -771,7 +789,7 @@ class ActionOrderTest {
         long nowS = 200 + daysLater * DAY_S;
         desk.clock(nowS);
 
-        assertThat(desk.send(new Split("splits", 9, "NEW", 2, 1, nowS * SECOND, nowS * SECOND)))
+        assertThat(desk.send(Split.inEffect("splits", 9, "NEW", 2, 1, nowS * SECOND)))
                 .isEqualTo(SAVED);
 
         assertThat(doubts(desk, "B")).doesNotContain(DISPUTED_ACTION);

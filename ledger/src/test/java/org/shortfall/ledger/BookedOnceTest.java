@@ -167,9 +167,10 @@ class BookedOnceTest {
 
     @ParameterizedTest
     @CsvSource({"X, true", "Y, false"})
-    void aSplitWithNoTimeFlagsAnAccountWhoseStatementChangedThatHolding(String broken, boolean flagged) {
+    void inVersion5ASplitWithNoTimeFlagsAnAccountWhoseStatementChangedThatHolding(String broken, boolean flagged) {
+        desk = newDesk(Version.V5);
         reconcile(STATEMENT_NS, broken, 100, "USD", 0);
-        desk.send(Split.now("s", 1, "X", 2, 1, 200 * HOUR));
+        desk.send(new Split("s", 1, "X", 2, 1, 200 * HOUR, 200 * HOUR));
 
         assertThat(causes().contains(UNDATED_OPENING)).isEqualTo(flagged);
     }
@@ -178,7 +179,7 @@ class BookedOnceTest {
     @CsvSource({"true", "false"})
     void aCarriedSplitFlagsOnlyIfItsSenderGaveNoTime(boolean undated) {
         reconcile(STATEMENT_NS, "X", 100, "USD", 0);
-        Split inEffect = Split.now("s", 1, "X", 2, 1, 200 * HOUR);
+        Split inEffect = new Split("s", 1, "X", 2, 1, 200 * HOUR, 200 * HOUR);
         desk.rig.apply(new Carried(2, 1, 0, Version.V4, List.of(undated ? inEffect.asUndated() : inEffect)));
 
         assertThat(desk.quantity("A", "X")).isEqualTo(400);

@@ -39,7 +39,7 @@ class ClosingPricesTest {
         PortfolioDesk market = new PortfolioDesk("X kind=stock price=90");
         market.tick("X=98.5");
         long closeS = market.nowS;
-        market.save(Split.now("actions", 1, "X", 3, 2, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", 3, 2, ++market.nowS * SECOND));
         market.desk.tick("X", "66", closeS + 2);
 
         assertThat(market.desk.refusal(new Tick("X", price(corrected), closeS * SECOND)))

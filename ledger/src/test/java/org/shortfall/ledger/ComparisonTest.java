@@ -1,5 +1,7 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.CashMovement;
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -92,10 +94,11 @@ class ComparisonTest {
 
     @Test
     void aTrueRepeatIsADuplicateAndTakesNoSecondPosition() {
-        start(Version.CURRENT, FILL, cash(2, "A", 5, "USD"));
+        CashMovement wire = new CashMovement("venue", 2, "A", BigDecimal.TEN, "USD", 1);
+        start(Version.CURRENT, FILL, wire);
         age();
         long before = rig.ledger.applied().position();
-        Applied receipt = send(FILL, cash(2, "A", 5, "USD"));
+        Applied receipt = send(FILL, wire);
         assertThat(receipt.outcomes()).containsExactly(DUPLICATE, DUPLICATE);
         assertThat(receipt.reasons()).isEmpty();
         assertThat(receipt.tag().position()).isEqualTo(before + 2);

@@ -84,7 +84,7 @@ class ConsistentTermsTest {
     void aVectorThatIsLoadedAgainAfterASplitStillStands(long shares, long old) {
         String seller = market.open("portfolio", "PUT=-100");
         market.save(vector(Desk.price("100")));
-        market.save(Split.now("actions", 1, "X", shares, old, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", shares, old, ++market.nowS * SECOND));
 
         assertThat(market.desk.send(vector(Desk.price("100")))).isEqualTo(Outcome.DUPLICATE);
         assertThat(market.requirement(seller)).isEqualTo(140_000);

@@ -140,7 +140,7 @@ class CorporateActionsTest {
     @ValueSource(longs = {50, 150})
     void anAdjustedOptionDeliversItsSharesForTheWholeStrikeOnEitherSideOfTheSplit(long timeS) {
         desk.send(new OpeningPosition("A", "", "C40", 2));
-        desk.send(Split.now("actions", 1, "X", 3, 2, 100 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "X", 3, 2, 100 * SECOND));
 
         desk.send(Delivery.exercise("occ", 1, "A", "", "C40", Quantity.of(2), timeS * SECOND));
 

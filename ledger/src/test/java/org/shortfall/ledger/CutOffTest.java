@@ -238,7 +238,7 @@ class CutOffTest {
     @Test
     void anUndatedCloseAfterASmallSplitIsDoubted() {
         desk.rig.apply(account("A", 0), new OpeningPosition("A", "", "Y", 100));
-        desk.send(Split.now("s", 1, "Y", 5, 4, 200 * SECOND));
+        desk.send(Split.inEffect("s", 1, "Y", 5, 4, 200 * SECOND));
 
         desk.send(new Tick("Y", 59 * ONE, 201 * SECOND, true));
         assertThat(causes("A")).containsExactly(UNDATED_PRICE);

@@ -205,7 +205,7 @@ class DeliveriesTest {
     @ParameterizedTest
     @CsvSource({"9, 100, 20000", "9, 101, 0", "11, 200, 20000", "11, 201, 0"})
     void contractsCountInTheSharesOfTheirOwnTime(long timeS, long contracts, long shares) {
-        desk.send(Split.now("actions", 1, "X", 2, 1, 10 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "X", 2, 1, 10 * SECOND));
         desk.send(Delivery.assignment("occ", 1, "A", "", "PUT", Quantity.of(contracts), timeS * SECOND));
         assertThat(desk.quantity("A", "X")).isEqualTo(shares);
     }

@@ -48,7 +48,7 @@ class DeltaEpochsTest {
         Rig rig = new Rig(1, 1);
         rig.apply(
                 Instrument.stock("ACME", 100 * Decimals.ONE),
-                new Account("holder", Method.RULES, BigDecimal.ZERO),
+                Account.complete("holder", Method.RULES, BigDecimal.ZERO),
                 new OpeningPosition("holder", "", "ACME", 1));
         PriceChain leader = new PriceChain();
         rig.apply(leader.encode(pricedAt(101), true));

@@ -133,7 +133,7 @@ class DividendTest {
     @Test
     void oneThatCannotBeWorkedOutIsRefusedByName() {
         desk.send(terms("ES kind=future price=5000 multiplier=50 contract_margin=1000"));
-        desk.send(Split.now("actions", 9, "X", 1, 10, 150 * SECOND));
+        desk.send(Split.inEffect("actions", 9, "X", 1, 10, 150 * SECOND));
         desk.clock(200);
         desk.send(new Expiry("X", desk.listing("X").mark()));
 
@@ -146,7 +146,7 @@ class DividendTest {
     @Test
     void versionFourRefusesOneFromBeforeASplitThatAnOpeningHas() {
         Desk old = new Desk(Version.V4, terms("X kind=stock price=50"), account("A", 0));
-        old.send(Split.now("actions", 9, "X", 1, 10, 150 * SECOND));
+        old.send(Split.inEffect("actions", 9, "X", 1, 10, 150 * SECOND));
         old.clock(200);
         old.send(new CutOff("A", 160 * SECOND, true, false));
 

@@ -28,7 +28,7 @@ class DropCopyInputsTest {
     private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"), account("C"));
 
     private static Account account(String name) {
-        return new Account(name, Method.RULES, BigDecimal.TEN);
+        return Account.complete(name, Method.RULES, BigDecimal.TEN);
     }
 
     private static ExecutionId id(String source, String execId, String account) {

@@ -144,9 +144,9 @@ final class EveryKindJournal {
         for (int i = 0; i < 4; i++) {
             inputs.add(terms(option(i)));
         }
-        inputs.add(new Account("A", Method.RULES, BigDecimal.valueOf(50_000)));
-        inputs.add(new Account("B", Method.PORTFOLIO, BigDecimal.valueOf(50_000)));
-        inputs.add(new Account("C", Method.RULES, BigDecimal.ZERO));
+        inputs.add(Account.complete("A", Method.RULES, BigDecimal.valueOf(50_000)));
+        inputs.add(Account.complete("B", Method.PORTFOLIO, BigDecimal.valueOf(50_000)));
+        inputs.add(Account.complete("C", Method.RULES, BigDecimal.ZERO));
         return new Records(random.nextLong(), inputs);
     }
 
@@ -223,7 +223,7 @@ final class EveryKindJournal {
     private Input input(InputKind kind) {
         String name = instrument();
         return switch (kind) {
-            case ACCOUNT -> new Account(account(), pick(List.of(Method.values())), BigDecimal.valueOf(50_000));
+            case ACCOUNT -> Account.complete(account(), pick(List.of(Method.values())), BigDecimal.valueOf(50_000));
             case ACCOUNT_CHANGE -> new AccountChange(account(), pick(List.of(Method.values())), null, 3 * ONE / 2);
             case ALIAS -> new Alias(name, "ALIAS" + random.nextInt(4), pastNs());
             case BOOKING -> new Booking(inDoubt, doubtedAt, "ann", "it is another trade");

@@ -43,8 +43,8 @@ class ExecutionRowsTest {
                 Instrument.stock("ACME", 10 * ONE),
                 Instrument.stock("BOLT", 10 * ONE),
                 new Alias("BOLT", "BOLT.N"),
-                new Account("A", Method.RULES, BigDecimal.TEN),
-                new Account("B", Method.RULES, BigDecimal.TEN),
+                Account.complete("A", Method.RULES, BigDecimal.TEN),
+                Account.complete("B", Method.RULES, BigDecimal.TEN),
                 new SettledRange("one", 0, 0),
                 new SettledRange("two", 0, 0),
                 new Execution(new ExecutionId("one", DAY, "first", "LATE", Side.BUY), "", "NEW", 1, 10 * ONE, 0));
@@ -178,7 +178,7 @@ class ExecutionRowsTest {
             String ref = random.nextInt(4) == 0 ? OrderFill.FIRST_FILL + "O" + random.nextInt(6) : execId();
             return switch (random.nextInt(40)) {
                 case 0 -> Instrument.stock("NEW", 10 * ONE);
-                case 1 -> new Account("LATE", Method.RULES, BigDecimal.TEN);
+                case 1 -> Account.complete("LATE", Method.RULES, BigDecimal.TEN);
                 case 2 -> new SourceGap("two", "G", "a message is missing");
                 case 3, 4 -> new GapDismissal("G", "ann", "loaded");
                 case 5 -> new Split("one", 5, "ACME", 2, 1, 50 * Desk.SECOND, 0);

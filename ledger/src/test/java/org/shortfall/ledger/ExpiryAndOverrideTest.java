@@ -78,7 +78,7 @@ class ExpiryAndOverrideTest {
 
     @Test
     void aFillFromBeforeASplitIsConvertedAndThenSettled() {
-        desk.send(Split.now("actions", 1, "ACME", 3, 2, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "ACME", 3, 2, 50 * SECOND));
         desk.send(new PriceConfirmation("CALL", "ann", "not adjusted", 51 * SECOND));
         desk.tick("ACME", "83.33", 51);
         desk.send(new Expiry("CALL", 5 * ONE));
@@ -148,7 +148,7 @@ class ExpiryAndOverrideTest {
         desk.rig.apply(new OpeningPosition("B", "", "ACME", 11), AT_90);
         desk.tick("ACME", "3000", 20);
 
-        desk.send(Split.now("actions", 1, "ACME", 3, 2, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "ACME", 3, 2, 50 * SECOND));
         assertThat(desk.listing("ACME").mark()).isEqualTo(60 * ONE);
         assertThat(desk.equity("B")).isEqualByComparingTo("990");
 

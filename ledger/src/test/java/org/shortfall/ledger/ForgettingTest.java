@@ -39,7 +39,7 @@ class ForgettingTest {
     private static final int CALLS = 20;
 
     private final Desk desk =
-            new Desk(Instrument.stock("ACME", price("50")), new Account("A", Method.RULES, BigDecimal.ZERO));
+            new Desk(Instrument.stock("ACME", price("50")), Account.complete("A", Method.RULES, BigDecimal.ZERO));
     private int days;
 
     @Test
@@ -165,7 +165,7 @@ class ForgettingTest {
         desk.fill("LATE", name(0, 0), 1, "1", noon(0));
         settle();
         live(11);
-        desk.send(new Account("LATE", Method.RULES, BigDecimal.ZERO));
+        desk.send(Account.complete("LATE", Method.RULES, BigDecimal.ZERO));
         assertThat(desk.equity("LATE")).isZero();
         assertThat(desk.rig.suspense())
                 .singleElement()
@@ -213,7 +213,7 @@ class ForgettingTest {
         List<String> stocks = IntStream.range(0, 500).mapToObj(i -> "S" + i).toList();
         stocks.forEach(stock -> saveAll(Instrument.stock(stock, price("50"))));
         stocks.forEach(stock -> tradeFlat("A", stock));
-        saveAll(new Account("B", Method.RULES, BigDecimal.ZERO));
+        saveAll(Account.complete("B", Method.RULES, BigDecimal.ZERO));
         long before = stateBytes();
 
         stocks.forEach(stock -> tradeFlat("B", stock));

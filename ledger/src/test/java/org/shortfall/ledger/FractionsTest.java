@@ -98,7 +98,7 @@ class FractionsTest {
         hold("A", "PEAR", held);
         hold("B", "PEAR", "-" + held);
         var equity = desk.equity("A");
-        desk.send(Split.now("actions", 1, "PEAR", shares, old, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "PEAR", shares, old, 50 * SECOND));
         desk.restart();
         assertThat(desk.equity("A")).isEqualTo(equity);
 

@@ -21,7 +21,7 @@ public final class Inputs {
     private Inputs() {}
 
     public static Account account(String name, long cash) {
-        return new Account(name, Method.RULES, BigDecimal.valueOf(cash));
+        return Account.complete(name, Method.RULES, BigDecimal.valueOf(cash));
     }
 
     public static Instrument stock(String name, long price) {

@@ -31,7 +31,7 @@ import org.shortfall.protocol.Activation;
 
 class LateChargesAndBustsTest {
     private static final Instrument STOCK = Instrument.stock("X", 50 * ONE);
-    private static final Account ACCOUNT = new Account("A", Method.RULES, BigDecimal.ZERO);
+    private static final Account ACCOUNT = Account.complete("A", Method.RULES, BigDecimal.ZERO);
 
     @Test
     void aTradeThatWasBookedBeforeTheUpgradeIsNotChargedWhenItIsResent() {

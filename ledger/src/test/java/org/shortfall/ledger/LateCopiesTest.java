@@ -16,7 +16,7 @@ import org.shortfall.protocol.Records;
 class LateCopiesTest {
     private static final Input OVERRIDE = new PriceOverride("NEWCO", Decimals.ONE, "ops", "bad print", 1);
     private static final Records FIRST =
-            new Records(77, List.of(new Split("actions", 1, "NEWCO", 10, 1, 1, 1), OVERRIDE));
+            new Records(77, List.of(new Split("actions", 1, "NEWCO", 10, 1, 1, 2), OVERRIDE));
 
     @Test
     void whatWasRefusedStaysRefusedOnceItsCauseHasEndedAndThroughARestart() {

@@ -97,8 +97,8 @@ public final class LedgerBench {
             random.ints(100, 0, ACCOUNTS).forEach(n -> holdings.add(new OpeningPosition("A" + n, "", option, -3)));
         }
         time("holdings to split", holdings.size(), () -> applyAndSweep(holdings));
-        time("split, few holders", 1, () -> applyAndSweep(List.of(Split.now("few", round, "S1" + round, 3, 2, 9))));
-        time("split, 50,000 lots", 1, () -> applyAndSweep(List.of(Split.now("many", round, stock, 3, 2, 9))));
+        time("split, few holders", 1, () -> applyAndSweep(List.of(Split.inEffect("few", round, "S1" + round, 3, 2, 9))));
+        time("split, 50,000 lots", 1, () -> applyAndSweep(List.of(Split.inEffect("many", round, stock, 3, 2, 9))));
         time("first tick after it", 1, () -> applyAndSweep(List.of(new Tick(stock, 33 * ONE, 10))));
         time("200 expiries", 1, () -> applyAndSweep(expiries));
     }
@@ -160,7 +160,7 @@ public final class LedgerBench {
         IntStream.range(0, INSTRUMENTS).forEach(n -> definitions.add(Inputs.stock("S" + n, 50)));
         IntStream.range(0, ACCOUNTS)
                 .forEach(n -> definitions.add(
-                        new Account("A" + n, n % 5 == 0 ? Method.PORTFOLIO : Method.RULES, BigDecimal.TEN)));
+                        Account.complete("A" + n, n % 5 == 0 ? Method.PORTFOLIO : Method.RULES, BigDecimal.TEN)));
         definitions.add(Inputs.fill(sequence++, "A0", "S0", 1, 50));
         List<ByteBuffer> bodies = new ArrayList<>();
         bodies.add(Rig.bytes(new Activation(Version.CURRENT)));

@@ -138,8 +138,8 @@ class MarkGateTest {
         List<String> holders = List.of(market.open("rules", "HAND=10"), market.open("rules", "CLOSED=10"));
         feed.play("1; 518400");
 
-        market.save(Split.now("actions", 1, "HAND", 2, 1, market.nowS * SECOND));
-        market.save(Split.now("actions", 2, "CLOSED", 2, 1, market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "HAND", 2, 1, market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 2, "CLOSED", 2, 1, market.nowS * SECOND));
         feed.play("60");
         market.save(new Dividend("actions", 3, "CLOSED", Desk.price("1"), market.nowS * SECOND));
         feed.play("60");
@@ -176,7 +176,7 @@ class MarkGateTest {
     @Test
     void anOverrideThatIsSentAgainAfterASplitIsARepeat() {
         market.save(new PriceOverride("HAND", Desk.price("60"), "kim", "halted", ++market.nowS * SECOND));
-        market.save(Split.now("actions", 1, "HAND", 2, 1, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "HAND", 2, 1, ++market.nowS * SECOND));
 
         assertThat(market.desk.send(
                         new PriceOverride("HAND", Desk.price("60"), "kim", "halted", ++market.nowS * SECOND)))

@@ -802,11 +802,11 @@ class MayBeStatedTest {
     }
 
     @Test
-    void aSplitWithNoTimeMayBeInARecentOpeningUntilTheNextStatement() {
-        desk = new Desk(stock("X", 60));
+    void inVersion5ASplitWithNoTimeMayBeInARecentOpeningUntilTheNextStatement() {
+        desk = new Desk(Version.V5, stock("X", 60));
         desk.clock(30 * 3600);
         desk.rig.apply(CutOff.ofOpening("A", HOUR), account("A", 0), new OpeningPosition("A", "", "X", 100));
-        desk.send(Split.now("s", 1, "X", 5, 4, 30 * HOUR));
+        desk.send(new Split("s", 1, "X", 5, 4, 30 * HOUR, 30 * HOUR));
         reconcile(29 * HOUR, 0);
         assertThat(causes("A")).contains(UNCLEAR_ORDER);
 

@@ -113,7 +113,7 @@ public final class MixedJournal {
 
     private Input record() {
         return switch (random.nextInt(bodies.size() < 15 ? 8 : 26)) {
-            case 0, 1 -> new Account(pick(ACCOUNTS), pick(List.of(Method.values())), amount());
+            case 0, 1 -> Account.complete(pick(ACCOUNTS), pick(List.of(Method.values())), amount());
             case 2, 3, 4, 5 -> instrument(anyOf(INSTRUMENTS));
             case 6 -> fill();
             case 7 -> opening();

@@ -134,7 +134,7 @@ class MovingMarketTest {
                             option % 5 == 0 ? " volatility=0.3" : "")));
         }
         for (String account : ACCOUNTS) {
-            inputs.add(new Account(account, Method.PORTFOLIO, BigDecimal.ZERO));
+            inputs.add(Account.complete(account, Method.PORTFOLIO, BigDecimal.ZERO));
             for (int option : random.ints(0, OPTIONS)
                     .distinct()
                     .limit(1 + ACCOUNTS.indexOf(account))
@@ -153,7 +153,7 @@ class MovingMarketTest {
         if (draw == 5 && splits < 2) {
             prices[0] /= 2;
             IntStream.range(0, OPTIONS).filter(option -> option % 3 == 0).forEach(option -> strikes[option] /= 2);
-            return new Records(random.nextLong(), List.of(Split.now("actions", ++splits, "STOCK", 2, 1, nowNs)));
+            return new Records(random.nextLong(), List.of(Split.inEffect("actions", ++splits, "STOCK", 2, 1, nowNs)));
         } else if (draw >= 6 && draw < 10) {
             List<Long> gains = random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList();
             long request = random.nextLong();

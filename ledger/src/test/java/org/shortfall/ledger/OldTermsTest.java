@@ -266,7 +266,7 @@ class OldTermsTest {
         desk.send(new AccountChange("B", Method.RULES, null, 2 * Decimals.ONE));
         restart(desk);
 
-        assertThat(desk.send(new Account("B", Method.PORTFOLIO, BigDecimal.TEN)))
+        assertThat(desk.send(Account.complete("B", Method.PORTFOLIO, BigDecimal.TEN)))
                 .isEqualTo(SAVED);
         assertThat(doubts(desk, "B")).containsExactly(OLD_TERMS);
         desk.send(new AccountChange("B", Method.RULES, null));

@@ -33,7 +33,7 @@ import org.shortfall.protocol.Activation;
 class OpeningsTest {
     private static final Instrument ES = Instrument.future("ES", 5900 * ONE, 50, 15_000 * ONE);
 
-    private final Desk desk = new Desk(account("A", 20_000), stock("X", 50), stock("Y", 10), ES);
+    private Desk desk = new Desk(account("A", 20_000), stock("X", 50), stock("Y", 10), ES);
 
     @Test
     void theFirstQuantityIsADuplicateForGoodAndAnyOtherAConflict() {
@@ -131,12 +131,13 @@ class OpeningsTest {
         assertThat(desk.refusal(account("A", 19_950))).contains("20000", "reconcile");
         assertThat(desk.send(new AccountChange("A", Method.PORTFOLIO, BigDecimal.ZERO)))
                 .isEqualTo(CONFLICT);
-        assertThat(desk.send(new Account("A", Method.PORTFOLIO, BigDecimal.ZERO)))
+        assertThat(desk.send(Account.complete("A", Method.PORTFOLIO, BigDecimal.ZERO)))
                 .isEqualTo(SAVED);
     }
 
     @Test
-    void aNewDebitIsFlaggedUntilPositionsAFillOrAStatementComeOrItIsRepaid() {
+    void inVersion5ANewDebitIsFlaggedUntilPositionsAFillOrAStatementComeOrItIsRepaid() {
+        desk = new Desk(Version.V5, stock("X", 50));
         String[] owing = {"HOLDS", "TRADES", "STATED", "REPAYS", "OWES"};
         desk.clock(100);
         Stream.of(owing).forEach(name -> desk.send(account(name, -1000)));
@@ -156,7 +157,8 @@ class OpeningsTest {
     }
 
     @Test
-    void aForeignDebitIsFlaggedOnlyIfTheOtherCashDoesNotCoverIt() {
+    void inVersion5AForeignDebitIsFlaggedOnlyIfTheOtherCashDoesNotCoverIt() {
+        desk = new Desk(Version.V5, stock("X", 50));
         desk.rig.apply(currency("EUR", 2), account("RICH", 2000), account("POOR", 1999), account("SPENDS", 0));
         desk.restart();
         desk.rig.apply(cash(1, "RICH", -1000, "EUR"), cash(2, "POOR", -1000, "EUR"), cash(3, "SPENDS", -1, "USD"));

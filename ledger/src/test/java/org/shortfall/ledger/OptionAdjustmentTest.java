@@ -166,7 +166,8 @@ class OptionAdjustmentTest {
 
         assertThat(desk.rig.<Boolean>await(done ->
                         desk.rig.ledger.checkRepeats(Rig.bytes(repeat), 1, found -> done.accept(found != null))))
-                .isTrue();
+                .as("another time makes it more than a plain repeat")
+                .isFalse();
 
         assertThat(desk.rig.snapshot().hash).isEqualTo(before);
     }

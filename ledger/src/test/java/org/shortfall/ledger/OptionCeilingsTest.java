@@ -94,7 +94,7 @@ class OptionCeilingsTest {
         market.tick("X=1");
         market.desk.fill("A", "CALL", 1, "12", market.nowS);
         market.tick("X=100");
-        market.save(Split.now("actions", 1, "X", 10, 1, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", 10, 1, ++market.nowS * SECOND));
         market.desk.fill("A", "OPT", 1, "2", market.nowS - 1);
         assertThat(causes("A")).isEmpty();
         market.desk.fill("A", "OPT", 1, "2", market.nowS + 1);

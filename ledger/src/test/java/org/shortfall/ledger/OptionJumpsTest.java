@@ -140,7 +140,7 @@ class OptionJumpsTest {
     void aSplitNeitherRaisesNorEndsADoubtWrongly(String steps, boolean isSuspect) {
         long effectiveS = market.nowS + 3;
         play(steps + "; 5");
-        market.save(Split.now("actions", 1, "X", 10, 1, effectiveS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", 10, 1, effectiveS * SECOND));
         assertThat(causes(holder).contains(SUSPECT_MARK)).isEqualTo(isSuspect);
     }
 

@@ -40,7 +40,7 @@ class OptionValueTest {
     @CsvSource({"1, 10, 10, 30", "3, 2, 150, 2", "1, 3, 33.33333333, 9", "1, 200, 0.5, 600"})
     void afterASplitThatIsNotWholeTheMarketsNextQuoteIsRight(long shares, long old, String deliverable, String mark) {
         assertMargin("4000", "6000");
-        desk.send(Split.now("actions", 1, "BAY", shares, old, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "BAY", shares, old, 50 * SECOND));
         assertMargin("4000", "6000");
         desk.restart();
 
@@ -54,7 +54,7 @@ class OptionValueTest {
 
     @Test
     void theChargeAndTheFloorFollowWhatIsDelivered() {
-        desk.send(Split.now("actions", 1, "BAY", 1, 10, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "BAY", 1, 10, 50 * SECOND));
         desk.tick("BAY", "55", 51);
         // Ten shares at 55 are 5.50 a unit: 20% of that, less 0.50 out of the money.
         assertMargin("4000", "6000");
@@ -64,7 +64,7 @@ class OptionValueTest {
         // 5 - 1 - 2% of 1, and a tenth of the strike.
         assertMargin("-14800", "5000");
 
-        desk.send(Split.now("actions", 2, "BAY", 2, 1, 60 * SECOND));
+        desk.send(Split.inEffect("actions", 2, "BAY", 2, 1, 60 * SECOND));
         assertThat(desk.quantity("A", "PUT")).isEqualTo(-200);
         assertMargin("-14800", "5000");
     }
@@ -92,7 +92,7 @@ class OptionValueTest {
     @Test
     void anOptionThatVersionOneAdjustedKeepsItsTerms() {
         desk = desk(Version.V1);
-        desk.send(Split.now("actions", 1, "BAY", 1, 10, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "BAY", 1, 10, 50 * SECOND));
         desk.rig.apply(new Activation(Version.V2));
         desk.restart();
 

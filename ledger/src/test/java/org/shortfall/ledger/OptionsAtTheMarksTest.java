@@ -76,7 +76,7 @@ class OptionsAtTheMarksTest {
     @Test
     void aSplitKeepsTheDoubtAndAConfirmationEndsIt() {
         feed.play("X=100 P=0.00092284; X=90; 1");
-        market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
         feed.play("1");
         assertThat(market.margin(seller).reasons())
                 .singleElement()
@@ -180,7 +180,7 @@ class OptionsAtTheMarksTest {
     @Test
     void aSplitAloneIsNoMove() {
         feed.play("X=100 P=0.00092284");
-        market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
         feed.play("X=50; 1");
         assertThat(feed.doubts(seller)).isEmpty();
     }

@@ -70,10 +70,9 @@ public final class PlainShard {
     private final PlainSuspicions suspicions = new PlainSuspicions();
     private final Map<List<String>, Quantity> openings = new HashMap<>();
     private final Set<List<String>> traded = new HashSet<>();
-    /** The cash, in dollars, of each account that has never held anything. */
-    private final Map<String, BigDecimal> cashAlone = new HashMap<>();
+    /** The accounts whose opening has not been ended, and whether each has any opening cash or position yet. */
+    private final Map<String, Boolean> unended = new HashMap<>();
 
-    private final Set<String> borrowers = new HashSet<>();
     private final List<Input> waiting = new ArrayList<>();
 
     private final PlainVectors vectors = new PlainVectors();
@@ -227,6 +226,7 @@ public final class PlainShard {
                 .anyMatch(input -> input instanceof Fill f && holdingOf(f).equals(holding));
         if (accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !followsWaitingFill) {
             judgePrice(o);
+            unended.replace(o.account(), true);
             // Only a row that gave an option a price can still be waiting, and this one corrects it.
             if (waiting.removeIf(input ->
                     input instanceof OpeningPosition old && holdingOf(old).equals(holding))) {
@@ -331,8 +331,10 @@ public final class PlainShard {
         switch (input) {
             case Account a -> {
                 if (!accounts.containsKey(a.account())) {
-                    cashAlone.put(a.account(), BigDecimal.ZERO);
-                    noteCash(a.account(), a.cash(), true);
+                    unended.put(a.account(), a.cash().signum() != 0);
+                }
+                if (a.complete()) {
+                    unended.remove(a.account());
                 }
                 Holdings old = accounts.getOrDefault(
                         a.account(), new Holdings(a.method(), false, Map.of(Terms.USD, a.cash()), List.of()));
@@ -360,7 +362,6 @@ public final class PlainShard {
                 if (f.exactQuantity().signum() != 0) {
                     traded.add(holdingOf(f));
                 }
-                cashAlone.remove(f.account());
                 Instrument terms = instruments.get(f.instrument());
                 int judgedBy = terms.kind().isOption() ? listing(id).terms().underlying() : id;
                 suspicions.booked(
@@ -378,7 +379,7 @@ public final class PlainShard {
             case OpeningPosition o
             when accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !pricesAnOption(o) -> {
                 int id = INSTRUMENTS.indexOf(o.instrument());
-                cashAlone.remove(o.account());
+                unended.replace(o.account(), true);
                 long cost = o.instrument().equals("OIL") ? o.price() : 0;
                 judgePrice(o);
                 accounts.compute(o.account(), (_, held) -> traded(held, id, o.exactQuantity(), cost));
@@ -387,8 +388,6 @@ public final class PlainShard {
             when accounts.containsKey(c.account()) && isCurrency(c.currency()) -> {
                 int id = INSTRUMENTS.indexOf(c.currency());
                 accounts.compute(c.account(), (_, held) -> held.withCash(id, c.amount()));
-                long rate = id < 0 ? Decimals.ONE : listing(id).mark();
-                noteCash(c.account(), c.amount().multiply(Decimals.toBigDecimal(rate)), id >= 0);
             }
             default -> {
                 return false;
@@ -397,18 +396,11 @@ public final class PlainShard {
         return true;
     }
 
-    private void noteCash(String account, BigDecimal dollars, boolean opens) {
-        cashAlone.computeIfPresent(account, (_, held) -> held.add(dollars));
-        if (opens && dollars.signum() < 0) {
-            borrowers.add(account);
-        }
-    }
-
     private Stream<Reason> halfLoaded(String account) {
-        return borrowers.contains(account)
-                        && cashAlone.getOrDefault(account, BigDecimal.ZERO).signum() < 0
+        return unended.getOrDefault(account, false)
                 ? Stream.of(Reason.of(Reason.Cause.HALF_LOADED)
-                        .withDetail("it opened with a debit; if it holds nothing, reconcile it or dismiss this"))
+                        .withInput("its opening")
+                        .withDetail("once all its cash and positions are in, say so: load the last file with --complete"))
                 : Stream.empty();
     }
 

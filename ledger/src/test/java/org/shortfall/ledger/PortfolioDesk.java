@@ -57,7 +57,7 @@ final class PortfolioDesk {
     /** Opens an account with no cash, and returns its name. Each position is written {@code INSTRUMENT=QUANTITY}. */
     String open(String method, String positions) {
         String account = "P" + ++accounts;
-        save(new Account(account, Method.valueOf(method.toUpperCase(Locale.ROOT)), BigDecimal.ZERO));
+        save(Account.complete(account, Method.valueOf(method.toUpperCase(Locale.ROOT)), BigDecimal.ZERO));
         for (String position : positions.split(" ", -1)) {
             String[] parts = position.split("=", 2);
             String price = BigDecimal.valueOf(desk.listing(parts[0]).mark(), 8).toPlainString();

@@ -121,7 +121,7 @@ class PropagationTest {
     @Test
     void whatIsTurnedDownIsNotCarried() {
         first.send(Inputs.cash(1, "A", 0, "USD"));
-        Applied receipt = decide(Split.now("venue", 1, "X", 4, 1, SECOND), new Expiry("NOTHING", 0));
+        Applied receipt = decide(Split.inEffect("venue", 1, "X", 4, 1, SECOND), new Expiry("NOTHING", 0));
         assertThat(receipt.outcomes()).containsExactly(Outcome.CONFLICT, Outcome.REFUSED);
         assertThat(outbox()).flatMap(Carried::inputs).singleElement().isInstanceOf(DisputedAction.class);
         carry();
@@ -132,7 +132,7 @@ class PropagationTest {
     void aShardsOwnNumbersDoNotStopASplit() {
         second.send(Inputs.cash(1, "A", 0, "USD"));
         second.send(new CloseSource("closed"));
-        decide(Split.now("venue", 1, "X", 4, 1, SECOND), Split.now("closed", 1, "X", 2, 1, 2 * SECOND));
+        decide(Split.inEffect("venue", 1, "X", 4, 1, SECOND), Split.inEffect("closed", 1, "X", 2, 1, 2 * SECOND));
         carry();
         assertThat(second.quantity("A", "X")).isEqualTo(800);
     }
@@ -140,7 +140,7 @@ class PropagationTest {
     @Test
     void aRepeatBringsTogetherShardsThatDisagreed() {
         first.send(rate(50));
-        first.send(Split.now("ops", 1, "X", 4, 1, 10 * SECOND));
+        first.send(Split.inEffect("ops", 1, "X", 4, 1, 10 * SECOND));
         first.fill("A", "X", 400, "25", 11);
         second.fill("A", "X", 400, "25", 11);
         // Without the split, the fill is at a quarter of the mark.
@@ -148,7 +148,7 @@ class PropagationTest {
         assertThat(flagged.margin().reasons()).map(Reason::cause).containsExactly(Reason.Cause.SUSPECT_FILL);
         second.send(new Dismissal("A", flagged.tag().position(), "kim", "a split is missing"));
 
-        assertThat(decide(rate(50), Split.now("ops", 1, "X", 4, 1, 99 * SECOND)).outcomes())
+        assertThat(decide(rate(50), new Split("ops", 1, "X", 4, 1, 99 * SECOND, 99 * SECOND)).outcomes())
                 .containsOnly(Outcome.DUPLICATE);
         carry();
         assertThat(second.quantity("A", "X")).isEqualTo(800);
@@ -188,7 +188,7 @@ class PropagationTest {
         decide(new Split("ops", 1, "X", 2, 1, 10 * SECOND, SECOND));
         carry();
         second.clock(11);
-        decide(Split.now("ops", 2, "X", 3, 1, 5 * SECOND));
+        decide(Split.inEffect("ops", 2, "X", 3, 1, 5 * SECOND));
         carry();
         assertThat(second.quantity("A", "X")).isEqualTo(600);
         assertThat(second.rig.margin("A").reasons()).extracting(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);

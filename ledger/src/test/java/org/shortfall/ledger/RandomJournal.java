@@ -80,8 +80,8 @@ public final class RandomJournal {
     private Input record() {
         int draw = random.nextInt(100);
         if (draw < 20) {
-            return new Account(
-                    pick(ACCOUNTS), pick(List.of(Method.values())), BigDecimal.valueOf(random.nextInt(-2000, 9000)));
+            BigDecimal cash = BigDecimal.valueOf(random.nextInt(-2000, 9000));
+            return new Account(pick(ACCOUNTS), pick(List.of(Method.values())), cash, null, draw < 10);
         } else if (draw < 45) {
             return instrument();
         } else if (draw < 55) {
@@ -98,7 +98,7 @@ public final class RandomJournal {
             return new Tick(pick(INSTRUMENTS), price(), timeNs());
         } else if (draw < 85) {
             BigDecimal amount = BigDecimal.valueOf(random.nextInt(-500_000, 500_000), 2);
-            return new CashMovement(source(), sequence(), pick(ACCOUNTS), amount, pick(List.of("USD", "EUR")));
+            return new CashMovement(source(), sequence(), pick(ACCOUNTS), amount, pick(List.of("USD", "EUR")), 1);
         } else if (draw < 95) {
             return draw < 90 ? fill() : opening();
         }

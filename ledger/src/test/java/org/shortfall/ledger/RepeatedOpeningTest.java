@@ -80,7 +80,7 @@ class RepeatedOpeningTest {
     @Test
     void anotherAccountsBookIsNoCopy() {
         open("");
-        desk.rig.apply(new Account("B", Method.RULES, BigDecimal.TEN), new OpeningPosition("B", "001", "X", 100));
+        desk.rig.apply(Account.complete("B", Method.RULES, BigDecimal.TEN), new OpeningPosition("B", "001", "X", 100));
 
         assertThat(desk.send(new OpeningPosition("A", "1", "X", 100))).isEqualTo(Outcome.SAVED);
     }
@@ -101,7 +101,7 @@ class RepeatedOpeningTest {
 
     private void open(String files) {
         desk.clock(1000);
-        desk.rig.apply(CutOff.ofOpening("A", Desk.SECOND), new Account("A", Method.RULES, BigDecimal.TEN));
+        desk.rig.apply(CutOff.ofOpening("A", Desk.SECOND), Account.complete("A", Method.RULES, BigDecimal.TEN));
         for (String file : files.split(" ", -1)) {
             desk.send(CutOff.ofOpening("A", Desk.SECOND));
             load(file);

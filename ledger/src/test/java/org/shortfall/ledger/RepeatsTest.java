@@ -100,7 +100,7 @@ class RepeatsTest {
 
     @Test
     void definingAnAccountAgainChangesItsMethodButNotItsCash() {
-        rig.apply(fill(1, "A", "ACME", 100, 10), new Account("A", Method.PORTFOLIO, BigDecimal.ONE));
+        rig.apply(fill(1, "A", "ACME", 100, 10), Account.complete("A", Method.PORTFOLIO, BigDecimal.ONE));
 
         assertThat(rig.margin("A").equity()).isEqualByComparingTo("1000");
         assertThat(rig.margin("A").requirement()).isEqualByComparingTo("150");

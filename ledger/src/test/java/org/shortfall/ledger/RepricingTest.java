@@ -150,7 +150,7 @@ class RepricingTest {
     @CsvSource({"2, 1, 50, 49", "1, 10, 1000, 980", "3, 2, 66.66666666, 65.33333333"})
     void aSplitChangesNoCharge(long shares, long old, String same, String lower) {
         market.save(vector(" underlying_price=100"));
-        market.save(Split.now("actions", 1, "ACME", shares, old, ++market.nowS * SECOND));
+        market.save(Split.inEffect("actions", 1, "ACME", shares, old, ++market.nowS * SECOND));
         market.tick("ACME=" + same);
         assertCharged(SUPPLIED);
 

@@ -1,5 +1,14 @@
 package org.shortfall.ledger;
 
+import org.shortfall.protocol.Records;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Version;
+import java.util.function.LongFunction;
+import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
@@ -15,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
@@ -50,7 +58,7 @@ class RestartedNumbersTest {
     void theSameFiguresOnAnotherDayAreADoubtedDuplicate() {
         assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(DOUBTED);
         assertThat(rig.margin("A").incomplete()).isTrue();
-        assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of())))
+        assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of(), StatedTime.Rule.EXACT)))
                 .isFalse();
     }
 
@@ -62,9 +70,6 @@ class RestartedNumbersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Numbers that start again within five minutes look like copies that were dated as they were sent",
-            withExceptions = AssertionError.class)
     void theSameFiguresAMinuteLaterAreADoubtedDuplicate() {
         assertThat(fill(MONDAY_NS + Duration.ofMinutes(1).toNanos())).isEqualTo(DOUBTED);
     }
@@ -78,17 +83,73 @@ class RestartedNumbersTest {
         assertThat(fill(TUESDAY_NS + Duration.ofDays(1).toNanos())).isEqualTo(DOUBTED);
     }
 
-    @Test
-    void aCopyThatWasDatedAsItWasSentIsARepeat() {
+    @ParameterizedTest
+    @CsvSource({
+        "09:30:17.123456789, 09:30:17.123456, DUPLICATE",
+        "09:30:17.123456789, 09:30:17.123, DUPLICATE",
+        "09:30:17.923, 09:30:18, DUPLICATE",
+        "09:30:47.123, 09:30, DUPLICATE",
+        "09:30, 09:30:47.123, DUPLICATE",
+        "09:30:17.123, 09:30:17.124, DOUBTED",
+        "09:30:17.123, 09:30:18, DOUBTED",
+        "09:30:17, 09:30:18, DOUBTED",
+        "09:30:17, 09:31, DOUBTED"
+    })
+    void timesAreComparedAtTheCoarserPrecision(LocalTime first, LocalTime second, Seen outcome) {
+        start(Version.CURRENT);
+        long firstNs = MONDAY_NS + first.toNanoOfDay();
+        long secondNs = MONDAY_NS + second.toNanoOfDay();
+
+        assertThat(List.of(fill(firstNs), cash(firstNs))).containsOnly(SAVED);
+        assertThat(List.of(fill(secondNs), cash(secondNs))).containsOnly(outcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED"})
+    void aRepeatWithNoTimeOrOneOfItsSendingMayBeNew(Version version, Seen outcome) {
+        start(version);
+        assertThat(List.of(fill(MONDAY_NS), cash(MONDAY_NS))).containsOnly(SAVED);
+        rig.apply(new UnknownTime("A", 0, TUESDAY_NS));
+        rig = Rig.restored(rig.snapshot().chunks, 1, 2);
         long laterNs = MONDAY_NS + Duration.ofMinutes(5).toNanos();
-        assertThat(List.of(fill(laterNs), cash(laterNs), cash(0))).containsOnly(DUPLICATE);
+
+        assertThat(List.of(fill(TUESDAY_NS), cash(0), fill(laterNs), cash(laterNs)))
+                .containsOnly(outcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED"})
+    void soMayAnExerciseOfAnotherDay(Version version, Seen outcome) {
+        start(version);
+        rig.apply(Instrument.option("C", Kind.CALL, ONE, "X", ONE), new OpeningPosition("A", "", "C", 2));
+        LongFunction<Seen> exercise =
+                timeNs -> seen(rig.apply(Delivery.exercise("occ", 1, "A", "", "C", Quantity.of(1), timeNs)));
+
+        assertThat(exercise.apply(MONDAY_NS)).isEqualTo(SAVED);
+        assertThat(exercise.apply(MONDAY_NS)).isEqualTo(DUPLICATE);
+        assertThat(exercise.apply(TUESDAY_NS)).isEqualTo(outcome);
     }
 
     @Test
-    void aRowThatHadNoTimeIsARepeatOnAnyDay() {
-        rig.apply(new UnknownTime("A", 0, TUESDAY_NS));
-        rig = Rig.restored(rig.snapshot().chunks, 1, 1);
-        assertThat(fill(TUESDAY_NS)).isEqualTo(DUPLICATE);
+    void aResentRequestOrAForeignOpeningBalanceIsACopyThoughItHasNoTime() {
+        CashMovement opening = new CashMovement("bank", 1, "A", BigDecimal.TEN, "EUR");
+        Records wires = new Records(
+                77,
+                List.of(
+                        new CashMovement("bank", 2, "A", BigDecimal.TEN, "USD"),
+                        new CashMovement("bank", 3, "A", BigDecimal.TEN, "EUR")));
+        rig.apply(Inputs.currency("EUR", 2), opening);
+        rig.apply(wires);
+
+        assertThat(seen(rig.apply(opening))).isEqualTo(DUPLICATE);
+        assertThat(rig.apply(wires).reasons()).isEmpty();
+        assertThat(rig.margin("A").incomplete()).isFalse();
+        assertThat(wires.inputs()).map(wire -> seen(rig.apply(wire))).containsOnly(DOUBTED);
+    }
+
+    private void start(Version version) {
+        rig = new Rig(1, 1, version);
+        rig.apply(stock("X", 1), account("A", 0));
     }
 
     @Test
@@ -108,7 +169,10 @@ class RestartedNumbersTest {
         "16, 0, 33, , DOUBTED",
         "9, , 40, 24, DOUBTED",
         "20, 24, 40, 24, DUPLICATE",
-        "40, -1, 9, , DUPLICATE"
+        "40, -1, 9, , DUPLICATE",
+        "9, -1, 40, , DOUBTED",
+        "9, -1, 10, -1, DOUBTED",
+        "16, 0, 23, , DUPLICATE"
     })
     void aDateAloneIsComparedAsADate(int hour, Integer date, int nextHour, Integer nextDate, Seen outcome) {
         rig = new Rig(1, 1);

@@ -37,7 +37,7 @@ class SessionsTest {
     private Link first;
 
     private static Account account(String name) {
-        return new Account(name, Method.RULES, BigDecimal.TEN);
+        return Account.complete(name, Method.RULES, BigDecimal.TEN);
     }
 
     /** One connection's reports, each of which an epoch follows. */

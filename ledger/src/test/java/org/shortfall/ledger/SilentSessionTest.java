@@ -48,7 +48,7 @@ class SilentSessionTest {
     }
 
     private static Account account(String name) {
-        return new Account(name, Method.RULES, BigDecimal.TEN);
+        return Account.complete(name, Method.RULES, BigDecimal.TEN);
     }
 
     private static Execution purchase(String source, String account) {

@@ -71,7 +71,7 @@ class SnapshotTest {
                         put,
                         currency("EUR", 2),
                         new Scenarios("PUT", Collections.nCopies(10, ONE), version == Version.V1 ? null : 50 * ONE),
-                        new Account("A", Method.PORTFOLIO, BigDecimal.valueOf(-3000)),
+                        Account.complete("A", Method.PORTFOLIO, BigDecimal.valueOf(-3000)),
                         new OpeningPosition("A", "hedge", "PUT", 1),
                         fill(1, "A", "ACME", 100, 49),
                         cash(2, "A", 10, "EUR"),

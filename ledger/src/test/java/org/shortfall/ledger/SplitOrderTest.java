@@ -210,7 +210,7 @@ class SplitOrderTest {
                 Instrument.option("PUT", Kind.PUT, 5 * ONE, "ACME", 95 * ONE),
                 new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, -ONE), seed % 4 == 3 ? null : 100 * ONE),
                 account("A"),
-                new Account("B", Method.PORTFOLIO, BigDecimal.TEN),
+                Account.complete("B", Method.PORTFOLIO, BigDecimal.TEN),
                 new OpeningPosition("A", "", "ACME", 101),
                 new OpeningPosition("B", "hedge", "PUT", -7),
                 new OpeningPosition("LATE", "", "ACME", -55));

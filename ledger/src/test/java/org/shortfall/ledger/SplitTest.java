@@ -189,17 +189,17 @@ class SplitTest {
     }
 
     @Test
-    void anImmediateSplitSentAgainLaterIsADuplicate() {
+    void aSplitSentAgainWithNoTimeIsADuplicate() {
         hold("A", "ACME", 1);
-        assertThat(desk.send(Split.now("actions", 1, "ACME", 2, 1, 50 * SECOND)))
+        assertThat(desk.send(Split.inEffect("actions", 1, "ACME", 2, 1, 50 * SECOND)))
                 .isEqualTo(SAVED);
-        assertThat(desk.send(Split.now("actions", 2, "ACME", 2, 1, 50 * SECOND)))
+        assertThat(desk.send(Split.inEffect("actions", 2, "ACME", 2, 1, 51 * SECOND)))
                 .isEqualTo(SAVED);
         desk.restart();
 
-        assertThat(desk.send(Split.now("actions", 1, "ACME", 2, 1, 70 * SECOND)))
+        assertThat(desk.send(new Split("actions", 1, "ACME", 2, 1, 70 * SECOND, 70 * SECOND)))
                 .isEqualTo(DUPLICATE);
-        assertThat(desk.send(Split.now("actions", 1, "ACME", 3, 1, 50 * SECOND)))
+        assertThat(desk.send(Split.inEffect("actions", 1, "ACME", 3, 1, 50 * SECOND)))
                 .isEqualTo(CONFLICT);
         assertThat(desk.send(new Split("actions", 1, "ACME", 2, 1, 60 * SECOND, 0)))
                 .isEqualTo(CONFLICT);
@@ -240,7 +240,7 @@ class SplitTest {
         hold("A", "ACME", 105);
         Fill fill = new Fill("venue", 1, "A", "", "ACME", 7, 101 * ONE, 40 * SECOND);
         desk.send(fill);
-        desk.send(Split.now("actions", 1, "ACME", 1, 10, 50 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "ACME", 1, 10, 50 * SECOND));
         assertThat(desk.quantity("A", "ACME")).isEqualTo(11);
 
         assertThat(desk.send(new FillBust("venue", 2, fill))).isEqualTo(SAVED);
@@ -274,8 +274,8 @@ class SplitTest {
         assertThat(desk.refusal(split(3, 1, 40))).contains("a later split of ACME");
         assertThat(desk.refusal(new Split("other", 1, "ACME", 2, 1, 56 * SECOND, 0)))
                 .contains("already splits");
-        assertThat(desk.refusal(Split.now("other", 1, "CALL", 2, 1, 1))).contains("not a stock");
-        assertThat(desk.refusal(Split.now("other", 1, "NONE", 2, 1, 1))).contains("NONE is not defined");
+        assertThat(desk.refusal(Split.inEffect("other", 1, "CALL", 2, 1, 1))).contains("not a stock");
+        assertThat(desk.refusal(Split.inEffect("other", 1, "NONE", 2, 1, 1))).contains("NONE is not defined");
     }
 
     @Test

@@ -46,7 +46,7 @@ class StampsTest {
                 List.of(rate(10), rate(50)),
                 List.of(rate(10), stock("X", 100)),
                 List.of(vector(-9), vector(-1)),
-                List.of(new Account("A", Method.PORTFOLIO, BigDecimal.ZERO), account("A", 0)));
+                List.of(Account.complete("A", Method.PORTFOLIO, BigDecimal.ZERO), account("A", 0)));
     }
 
     @ParameterizedTest

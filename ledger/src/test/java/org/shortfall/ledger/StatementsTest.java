@@ -77,7 +77,7 @@ class StatementsTest {
             Input input;
             int kind = random.nextInt(20);
             if (kind == 0) {
-                input = Split.now("s", nowS, "X", 1 + 2 * random.nextInt(2), 2, datedNs);
+                input = Split.inEffect("s", nowS, "X", 1 + 2 * random.nextInt(2), 2, datedNs);
             } else if (kind == 1 && nowS > 90) {
                 input = new Expiry(random.nextBoolean() ? "X-C" : "ES", 7 * ONE);
             } else if (kind == 2) {

@@ -178,7 +178,7 @@ class StockMergerTest {
         assertThat(desk.send(MERGER)).isEqualTo(SAVED);
 
         assertThat(desk.refusal(split(1, 97, 100, 20, 20))).contains("X has been merged into BUYER");
-        assertThat(desk.send(new Split("actions", 3, "BUYER", 2, 1, 20 * SECOND, 20 * SECOND)))
+        assertThat(desk.send(Split.inEffect("actions", 3, "BUYER", 2, 1, 20 * SECOND)))
                 .isEqualTo(SAVED);
         assertThat(desk.quantity("A", "BUYER")).isEqualTo(324);
     }

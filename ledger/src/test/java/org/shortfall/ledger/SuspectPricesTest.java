@@ -388,7 +388,7 @@ class SuspectPricesTest {
         mark("1", 1, true);
         desk.fill("B", "X", 100, "100", 2);
         mark("100", 3, true);
-        desk.send(Split.now("actions", 1, "X", 50, 1, 10 * SECOND));
+        desk.send(Split.inEffect("actions", 1, "X", 50, 1, 10 * SECOND));
         desk.fill("B", "X", 1, "100", 9);
         desk.fill("B", "X", 1, "2", 11);
         assertThat(causes("B")).isEmpty();

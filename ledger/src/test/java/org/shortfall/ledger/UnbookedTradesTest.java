@@ -27,7 +27,7 @@ import org.shortfall.model.Outcome;
 /** What a shard does not book, or may have booked twice, leaves account A in doubt. */
 class UnbookedTradesTest {
     private final Desk desk =
-            new Desk(Instrument.stock("ACME", 10 * ONE), new Account("A", Method.RULES, BigDecimal.TEN));
+            new Desk(Instrument.stock("ACME", 10 * ONE), Account.complete("A", Method.RULES, BigDecimal.TEN));
 
     private boolean isFlagged() {
         desk.restart();
@@ -51,7 +51,7 @@ class UnbookedTradesTest {
     void aLateCopyOfWhatAClosedSourceSavedFlagsNobody() {
         Fill fill = new Fill("oms", 1, "A", "", "ACME", 5, 10 * ONE, 5);
         List<Input> saved =
-                List.of(fill, new CashMovement("oms", 2, "A", BigDecimal.ONE, "USD"), new FillBust("oms", 3, fill));
+                List.of(fill, new CashMovement("oms", 2, "A", BigDecimal.ONE, "USD", 5), new FillBust("oms", 3, fill));
         saved.forEach(input -> assertThat(desk.send(input)).isEqualTo(Outcome.SAVED));
         desk.send(new CloseSource("oms"));
         saved.forEach(input -> assertThat(desk.refusal(input)).contains("closed"));

@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
  * Defines an account, or changes its method. The opening cash, in USD, counts only the first time.
  *
  * @param houseMultiplier what multiplies its requirement, as a {@link Decimals}. Null keeps it, and a new account has 1
+ * @param complete no opening position is still to come. Otherwise a new account that opens with cash, a cut-off or positions is
+ *     incomplete until {@link LoadNotice#endOfOpening}
  */
 public record Account(
         String account,
         Method method,
         BigDecimal cash,
         @Added @Nullable Long houseMultiplier,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        @Added(since = Version.V6, dispensable = true) long statedAtNs,
+        @Added(since = Version.V6, dispensable = true) boolean complete)
         implements Input.ForAccount, Stated<Account> {
     public Account {
         Limits.name("account", account);
@@ -28,11 +31,16 @@ public record Account(
     }
 
     public Account(String account, Method method, BigDecimal cash, @Nullable Long houseMultiplier) {
-        this(account, method, cash, houseMultiplier, UNDATED);
+        this(account, method, cash, houseMultiplier, UNDATED, false);
     }
 
     @Override
     public Account statedAt(long timeNs) {
-        return new Account(account, method, cash, houseMultiplier, timeNs);
+        return new Account(account, method, cash, houseMultiplier, timeNs, complete);
+    }
+
+    /** An account whose opening is this cash and any positions that were sent before it. */
+    public static Account complete(String account, Method method, BigDecimal cash) {
+        return new Account(account, method, cash, null, UNDATED, true);
     }
 }

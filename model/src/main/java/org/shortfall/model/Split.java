@@ -5,7 +5,8 @@ package org.shortfall.model;
  * shares its source's numbering with fills.
  *
  * @param effectiveNs ticks and fills dated at this time or later are in the new shares
- * @param sentNs the sender's time. A split that is effective by then takes effect as it is journaled
+ * @param sentNs the sender's time. A split that is effective by then takes effect as it is journaled. If the two are equal, the
+ *     sender has stated no time, and the split is refused
  * @param undated set by the deciding shard if the sender gave no time, as every split that it carries in effect looks immediate
  */
 public record Split(
@@ -43,10 +44,10 @@ public record Split(
         this(source, sequence, instrument, newShares, oldShares, effectiveNs, sentNs, false);
     }
 
-    /** A split that is effective as it is sent. */
-    public static Split now(
-            String source, long sequence, String instrument, long newShares, long oldShares, long nowNs) {
-        return new Split(source, sequence, instrument, newShares, oldShares, nowNs, nowNs);
+    /** A split that took effect at a time which has passed. */
+    public static Split inEffect(
+            String source, long sequence, String instrument, long newShares, long oldShares, long effectiveNs) {
+        return new Split(source, sequence, instrument, newShares, oldShares, effectiveNs, effectiveNs + 1);
     }
 
     /** The same split, naming its stock by another of its names. */

@@ -90,7 +90,7 @@ final class Firm {
             inputs.add(stock(share(share), price(0, true), 0, feedOf(share)));
         }
         for (int account = 0; account < ACCOUNTS; account++) {
-            inputs.add(new Account(account(account), Method.RULES, BigDecimal.valueOf(CASH)));
+            inputs.add(Account.complete(account(account), Method.RULES, BigDecimal.valueOf(CASH)));
         }
         return inputs;
     }

@@ -1,5 +1,8 @@
 package org.shortfall.cli.csv;
 
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Fill;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -37,6 +40,7 @@ public final class FileCheck {
     private final LongConsumer progress;
     private final int keyPasses;
     private final Set<String> holders = ConcurrentHashMap.newKeySet();
+    private final Set<String> completed = ConcurrentHashMap.newKeySet();
     private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
 
     /** One for each account, instrument and claim is enough. */
@@ -102,6 +106,21 @@ public final class FileCheck {
     /** The accounts that have opening positions, or that a file of accounts names. */
     public Set<String> holders() {
         return holders;
+    }
+
+    /** The accounts whose rows say that this file completes their openings. */
+    public Set<String> completed() {
+        return completed;
+    }
+
+    /** Refuses a file that has numbered fills, deliveries or cash with neither a time nor a date. */
+    public void requireTimes() {
+        long undated = readings.stream().mapToLong(reading -> reading.undatedRows).sum();
+        if (undated > 0) {
+            throw new InvalidInputException(
+                    "%d of its %d rows have no time or date, which tells a new row from an earlier one with its number: add a time or date column, or give --set date=YYYY-MM-DD"
+                            .formatted(undated, rows()));
+        }
     }
 
     /** What to send ahead of the file's rows that have no time. */
@@ -184,6 +203,7 @@ public final class FileCheck {
         final ControlTotals totals = file.table().newTotals();
         long rows;
         long waitingRows;
+        long undatedRows;
         boolean opensCash;
         int lines;
 
@@ -211,6 +231,10 @@ public final class FileCheck {
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {
                 holders.add(position.account());
             }
+            undatedRows += lacksANeededTime(row, input) ? 1 : 0;
+            if (input instanceof Input.ForAccount own && row.completesOpening()) {
+                completed.add(own.account());
+            }
             row.unknownTime(input).ifPresent(unknownTimes::add);
             for (StatedTerms stated :
                     row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : List.<StatedTerms>of()) {
@@ -224,6 +248,17 @@ public final class FileCheck {
                 holders.add(account.account());
                 opensCash |= account.cash() != null && account.cash().signum() != 0;
             }
+        }
+
+        /**
+         * A source's numbers may start again, and then only a time tells its new rows from a file that is loaded twice. A foreign
+         * opening balance has no time, and occurs only once.
+         */
+        private static boolean lacksANeededTime(Fields row, Input input) {
+            boolean needsOne = input instanceof Fill
+                    || input instanceof Delivery
+                    || (input instanceof CashMovement cash && cash.currency().equals(Instrument.BASE_CURRENCY));
+            return needsOne && !row.has("time") && row.earliestNs() == 0;
         }
 
         /** In any other kind of file, a fence lacks some required cell. */

@@ -296,7 +296,7 @@ paths:
   /v1/splits:
     post:
       operationId: splitStocks
-      summary: "Split stocks, now or at a stated time (role admin)"
+      summary: "Split stocks at a stated time (role admin)"
       parameters:
         - $ref: "#/components/parameters/after"
       requestBody:
@@ -960,7 +960,7 @@ components:
     Split:
       type: object
       additionalProperties: false
-      required: [source, sequence, instrument, new_shares, old_shares]
+      required: [source, sequence, instrument, new_shares, old_shares, effective]
       properties:
         source: {$ref: "#/components/schemas/Name"}
         sequence: {type: integer, format: int64}
@@ -1190,6 +1190,7 @@ components:
         house_multiplier: {$ref: "#/components/schemas/Decimal"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}
         as_of: {type: string, format: date-time, description: "The cut-off of the account's opening"}
+        complete: {type: boolean, default: false, description: "This call is the last part of the account's opening. Until one is, a new account that has opening cash, a cut-off or positions is half_loaded"}
     Position:
       type: object
       additionalProperties: false
@@ -1202,6 +1203,7 @@ components:
         side: {type: string, enum: [long, short], description: Signs an unsigned quantity}
         price: {$ref: "#/components/schemas/Decimal", description: The price at which a future is carried. Required for one}
         as_of: {type: string, format: date-time, description: "The cut-off of the account's opening. Not in a statement"}
+        complete: {type: boolean, default: false, description: "This call is the last part of the account's opening. Until one is, a new account that has opening cash, a cut-off or positions is half_loaded"}
     Balance:
       type: object
       required: [account, amount]

@@ -1,5 +1,6 @@
 package org.shortfall.harness.bench;
 
+import org.shortfall.model.LoadNotice;
 import static java.util.function.Predicate.not;
 
 import java.math.BigDecimal;
@@ -88,6 +89,7 @@ public final class BookLoader {
             send(client, accounts.join().stream());
             share(workload.accounts().count(), book::positions);
             meetOtherParts(client, "positions");
+            send(client, accounts.join().stream().map(account -> LoadNotice.endOfOpening(account.account())));
             send(client, premiumsConfirmed());
             mark(client, marker());
         }
@@ -186,7 +188,7 @@ public final class BookLoader {
     }
 
     private static void mark(ShortfallClient client, String account) {
-        send(client, Stream.of(new Account(account, Method.RULES, BigDecimal.ZERO)));
+        send(client, Stream.of(Account.complete(account, Method.RULES, BigDecimal.ZERO)));
     }
 
     /** Returns once all are saved. The client's bound on what is in flight sets the pace. */

@@ -18,6 +18,7 @@ public enum Wording {
     TRADE("%s at %s"),
     TRADE_IN_BOOK("%s at %s in book %s"),
     AT_ANOTHER_TIME("%s, dated %s: the original has the same figures and another time"),
+    REPEATED_WITH_NO_TIME("%s, with no time: the original has the same figures, and this may be a new one"),
     CASH("cash of %s %s"),
     PAYS_A_DIVIDEND("%s, whose purpose is dividend: send any other part of it under that number, or dismiss this"),
     CORRECTION("corrects %s to %s at %s"),
@@ -63,6 +64,7 @@ public enum Wording {
     // Openings and statements.
     TERMS_MAY_HAVE_SPLIT("it is from before an opening or a statement, so check the option's terms, then confirm it"),
     LOAD_AGAIN("if it was interrupted, run it again"),
+    OPENING_NOT_ENDED("once all its cash and positions are in, say so: load the last file with --complete"),
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),

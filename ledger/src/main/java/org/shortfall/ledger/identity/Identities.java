@@ -67,7 +67,7 @@ public final class Identities {
 
     /** For an input whose content is its original's. */
     public IdentityMatch byTime(int source, long sequence, StatedTime stated) {
-        return stated.timeNs() != Original.NO_TIME && stated.differsFrom(timeNs(source, sequence))
+        return stated.rule() != StatedTime.Rule.NOT_COMPARED && stated.differsFrom(timeNs(source, sequence))
                 ? IdentityMatch.REDATED
                 : IdentityMatch.SAME;
     }

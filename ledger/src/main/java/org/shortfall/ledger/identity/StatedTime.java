@@ -1,46 +1,112 @@
 package org.shortfall.ledger.identity;
 
+import org.shortfall.protocol.Original;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.shortfall.protocol.Original;
+import org.shortfall.ledger.legacy.LooseTimes;
+import org.shortfall.model.Times;
 
 /**
  * What an input says of when it happened: a time, a date alone, or nothing. Any thread may compare it with its original's.
  *
  * @param given as {@link StatedTimes} keeps them for the input's account
  */
-public record StatedTime(long timeNs, List<Long> given) {
-    public static final StatedTime NONE = new StatedTime(Original.NO_TIME, List.of());
+public record StatedTime(long timeNs, List<Long> given, Rule rule) {
+    /** How a repeat is told from a new input under a reused number. */
+    public enum Rule {
+        NOT_COMPARED,
+        /** See {@link LooseTimes}. */
+        LOOSE,
+        /** The repeat must state its original's time or date. */
+        EXACT,
+        /** Cash with no time in a foreign currency. It is a copy only of the row that opened that balance, which has no time either. */
+        OPENING_BALANCE
+    }
 
-    /** A program may date each copy of a fill as it sends it, and a spreadsheet drops seconds. */
-    private static final long SAME_WITHIN_NS = TimeUnit.MINUTES.toNanos(5);
+    public static final StatedTime NONE = new StatedTime(Original.NO_TIME, List.of(), Rule.NOT_COMPARED);
 
-    /** A date alone is given the afternoon, or the time of a load before that. */
-    private static final long SAME_DATE_WITHIN_NS = TimeUnit.HOURS.toNanos(18);
+    /** The units to which senders and spreadsheets cut or round a time, coarsest first. */
+    private static final long[] PRECISIONS_NS = {
+        TimeUnit.MINUTES.toNanos(1), Times.NS_PER_S, 100_000_000, 10_000_000, 1_000_000, 1_000, 100, 1
+    };
+
+    /** A date alone is given 16:00 in its zone, which is a whole quarter of an hour in any zone. */
+    private static final long QUARTER_HOUR_NS = TimeUnit.MINUTES.toNanos(15);
+
+    /** So far from 16:00 may the time be that an earlier load gave to the same date. */
+    public static final long SAME_DATE_WITHIN_NS = TimeUnit.HOURS.toNanos(18);
 
     private static final long SHORTEST_DAY_NS = TimeUnit.HOURS.toNanos(23);
 
-    private record Span(long fromNs, long toNs) {
+    /** One instant, one or more dates, or {@link #ANY} time. */
+    public record Span(long fromNs, long toNs) {
         static final Span ANY = new Span(0, Long.MAX_VALUE);
 
-        boolean isDates() {
-            return fromNs != toNs;
+        public boolean isInstant() {
+            return fromNs == toNs;
+        }
+
+        /** Negative if the two overlap. */
+        public long gapNs(Span other) {
+            return Math.max(fromNs - other.toNs, other.fromNs - toNs);
         }
     }
 
-    /** Whether this can't be a copy of an input that was saved with that time, which may be {@link Original#NO_TIME}. */
+    /** Whether this may be another input than one that was saved with that time, which may be {@link Original#NO_TIME}. */
     public boolean differsFrom(long originalNs) {
-        if (timeNs == originalNs || (timeNs < originalNs && originalNs <= givenBeforeUpgradeNs())) {
+        if (rule == Rule.OPENING_BALANCE) {
+            return originalNs != Original.NO_TIME;
+        } else if (rule == Rule.NOT_COMPARED) {
+            return false;
+        } else if (timeNs == Original.NO_TIME) {
+            return true;
+        } else if (timeNs == originalNs || (timeNs < originalNs && originalNs <= givenBeforeUpgradeNs())) {
             return false;
         }
         Span own = spanOf(timeNs);
         Span original = spanOf(originalNs);
-        long gapNs = Math.max(own.fromNs - original.toNs, original.fromNs - own.toNs);
-        if (own.isDates() && original.isDates()) {
-            return gapNs >= 0;
+        return rule == Rule.LOOSE
+                ? LooseTimes.differ(own, original, mayBeForgotten())
+                : differsExactly(own, original, originalNs);
+    }
+
+    private boolean differsExactly(Span own, Span original, long originalNs) {
+        if (own.equals(Span.ANY)) {
+            return true;
+        } else if (original.equals(Span.ANY)) {
+            // The original had happened by the time that it was given.
+            return originalNs != Original.NO_TIME && own.fromNs > originalNs;
+        } else if (!own.isInstant() && !original.isInstant()) {
+            return own.gapNs(original) >= 0;
+        } else if (mayBeForgotten() && timeNs % QUARTER_HOUR_NS == 0) {
+            return own.gapNs(original) > SAME_DATE_WITHIN_NS;
+        } else if (own.isInstant() && original.isInstant()) {
+            return !agreeAtCoarserPrecision(timeNs, originalNs);
         }
-        boolean mayBeForgotten = given.size() == StatedTimes.MOST_NUMBERS && timeNs <= given.get(given.size() - 2);
-        return gapNs > (mayBeForgotten ? SAME_DATE_WITHIN_NS : SAME_WITHIN_NS);
+        Span date = own.isInstant() ? original : own;
+        long instantNs = own.isInstant() ? timeNs : originalNs;
+        return instantNs < date.fromNs || instantNs - date.toNs >= Times.NS_PER_DAY - SHORTEST_DAY_NS;
+    }
+
+    /** Whether one time is the other, cut or rounded to the unit in which it is written. */
+    private static boolean agreeAtCoarserPrecision(long oneNs, long otherNs) {
+        for (long unitNs : PRECISIONS_NS) {
+            if (oneNs % unitNs == 0 || otherNs % unitNs == 0) {
+                long aheadNs = oneNs % unitNs == 0 ? otherNs - oneNs : oneNs - otherNs;
+                return aheadNs >= -unitNs / 2 && aheadNs < unitNs;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the input has neither a time nor a date of its own. */
+    public boolean isUndated() {
+        return spanOf(timeNs).equals(Span.ANY);
+    }
+
+    /** Whether this may have been given to a date alone, of which the account's list no longer tells. */
+    private boolean mayBeForgotten() {
+        return given.size() == StatedTimes.MOST_NUMBERS && timeNs <= given.get(given.size() - 2);
     }
 
     /** Any time up to this may have been given as a row was loaded. The true one is earlier, whereas a number's next use is later. */
@@ -51,7 +117,7 @@ public record StatedTime(long timeNs, List<Long> given) {
 
     /** The time to save with an original whose time has no other use. */
     public long toSaveNs() {
-        return spanOf(timeNs).equals(Span.ANY) ? Original.NO_TIME : timeNs;
+        return isUndated() ? Original.NO_TIME : timeNs;
     }
 
     /** Rows of several dates may have been given one time. */

@@ -1,9 +1,14 @@
 package org.shortfall.ledger.identity;
 
+import org.shortfall.protocol.Original;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.CashMovement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.shortfall.model.RuleChange;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.snapshot.Section;
 
@@ -17,7 +22,7 @@ public final class StatedTimes {
     /** In place of a date, after the latest time that an earlier version gave. It kept none of those before that. */
     static final long AND_EARLIER = Long.MAX_VALUE;
 
-    private final BooleanSupplier areCompared;
+    private final Predicate<RuleChange> rules;
 
     /**
      * The latest times that were given to each account's rows, latest first. Each is followed by the start of those rows' date,
@@ -25,8 +30,8 @@ public final class StatedTimes {
      */
     private final ByAccount<List<Long>> given = ByAccount.ofNumbers();
 
-    public StatedTimes(BooleanSupplier areCompared) {
-        this.areCompared = areCompared;
+    public StatedTimes(Predicate<RuleChange> rules) {
+        this.rules = rules;
     }
 
     public void noteGiven(int account, long timeNs, long dateNs) {
@@ -46,7 +51,42 @@ public final class StatedTimes {
     }
 
     public StatedTime of(int account, long timeNs) {
-        return timeNs == 0 || !areCompared.getAsBoolean() ? StatedTime.NONE : new StatedTime(timeNs, givenTo(account));
+        if (areExact()) {
+            return new StatedTime(timeNs, givenTo(account), StatedTime.Rule.EXACT);
+        }
+        return timeNs == 0 || !rules.test(RuleChange.REPEATS_KEEP_THEIR_TIME)
+                ? StatedTime.NONE
+                : new StatedTime(timeNs, givenTo(account), StatedTime.Rule.LOOSE);
+    }
+
+    public StatedTime of(int account, CashMovement cash) {
+        if (cash.timeNs() != 0 || !areExact()) {
+            return of(account, cash.timeNs());
+        }
+        boolean isForeign = !cash.currency().equals(Instrument.BASE_CURRENCY);
+        return new StatedTime(
+                Original.NO_TIME, List.of(), isForeign ? StatedTime.Rule.OPENING_BALANCE : StatedTime.Rule.EXACT);
+    }
+
+    public StatedTime of(int account, Delivery delivery) {
+        return areExact() ? of(account, delivery.timeNs()) : StatedTime.NONE;
+    }
+
+    /** The time to save with new cash. A movement with none is saved with that of its arrival, unless it opens a balance. */
+    public long toSaveNs(int account, CashMovement cash, boolean opensBalance, long nowNs) {
+        if (!areExact()) {
+            return of(account, cash).toSaveNs();
+        } else if (cash.timeNs() != 0) {
+            return cash.timeNs();
+        } else if (opensBalance) {
+            return Original.NO_TIME;
+        }
+        noteGiven(account, nowNs, 0);
+        return nowNs;
+    }
+
+    private boolean areExact() {
+        return rules.test(RuleChange.REPEATS_HAVE_ONE_TIME);
     }
 
     public Section section() {

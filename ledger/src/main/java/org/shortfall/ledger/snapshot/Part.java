@@ -93,6 +93,7 @@ public enum Part {
     CUT_OFFS(80),
     LOADS(81),
     NEW_ACCOUNTS(82),
+    OPENING_STAGES(152),
     OPENING_CASH(83),
     DATED_POSTINGS(84),
     OLD_PAYMENTS(142),

@@ -147,8 +147,12 @@ public final class RecordsApplier {
             // repeats are recognised by the request id.
             boolean isKnownByRequest = subject != null
                     || (input instanceof StatedTerms && state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS));
+            // Cash with no time would flag its account as a repeat, though a client has only resent its request.
+            boolean isUndatedCash = input instanceof CashMovement cash
+                    && cash.timeNs() == 0
+                    && state.versions.has(RuleChange.REPEATS_HAVE_ONE_TIME);
             Verdict verdict;
-            if (isKnownByRequest && doneBefore.get(i)) {
+            if ((isKnownByRequest || isUndatedCash) && doneBefore.get(i)) {
                 verdict = Verdict.DUPLICATE;
                 acceptance.addCopy(input);
             } else if (refused.get(i)) {
@@ -160,7 +164,7 @@ public final class RecordsApplier {
                 verdict = taken.verdict();
                 acceptance.add(taken.input(), verdict);
             }
-            done.set(i, isKnownByRequest && verdict.outcome() != Outcome.REFUSED);
+            done.set(i, isKnownByRequest ? verdict.outcome() != Outcome.REFUSED : isUndatedCash && verdict.outcome() == Outcome.SAVED);
             refused.set(i, isRefusedForGood(input, verdict));
             conclude(i, input, verdict, verdicts);
         }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.ledger.backoffice.openings.OpeningStages;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -116,6 +117,7 @@ public final class Sections {
     public final CutOffs cutOffs = new CutOffs();
     public final Loads loads = new Loads(this);
     public final NewAccounts newAccounts = new NewAccounts(this);
+    public final OpeningStages openingStages;
     public final BookedBreaks bookedBreaks = new BookedBreaks(this);
     /** The positions of the deliveries that an operator has let past each account's present cut-off. */
     public final ByAccount<List<Long>> lateDeliveries = ByAccount.ofNumbers();
@@ -153,7 +155,7 @@ public final class Sections {
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(versions::has);
-        times = new StatedTimes(() -> versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME));
+        times = new StatedTimes(versions::has);
         exchange = new NumberExchange(this, shard);
         lookAlikes = new LookAlikes(this, shard);
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
@@ -162,6 +164,7 @@ public final class Sections {
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);
+        openingStages = new OpeningStages(doubts);
         suspense = new Suspense(names, accounts, doubts, () -> versions.has(RuleChange.SUSPENSE_IS_SHARED));
         adjustments = new Adjustments(
                 instruments,
@@ -277,6 +280,7 @@ public final class Sections {
         sections.put(Part.CUT_OFFS, cutOffs);
         sections.put(Part.LOADS, loads.latest);
         sections.put(Part.NEW_ACCOUNTS, newAccounts);
+        sections.put(Part.OPENING_STAGES, openingStages.stages);
         sections.put(Part.OPENING_CASH, openingCash.amounts);
         sections.put(Part.DATED_POSTINGS, postings);
         sections.put(Part.OLD_PAYMENTS, postings.oldPayments);

@@ -18,7 +18,11 @@ import org.shortfall.model.SymbolChange;
 final class ActionRows {
     private ActionRows() {}
 
+    /** The time has no default: "now" would convert a position that was loaded in the new shares. */
     static Split split(Fields row) {
+        if (!row.has("effective")) {
+            throw new InvalidInputException("effective is missing");
+        }
         return new Split(
                 row.name("source"),
                 row.whole("sequence"),

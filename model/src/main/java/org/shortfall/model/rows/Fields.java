@@ -78,6 +78,16 @@ public interface Fields {
         };
     }
 
+    /** Whether this row of accounts or positions says that its file or call is the last part of its account's opening. */
+    default boolean completesOpening() {
+        String word = name("complete", "false");
+        return switch (word.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "y" -> true;
+            case "false", "no", "n" -> false;
+            default -> throw new InvalidInputException("complete '" + word + "' is not true or false");
+        };
+    }
+
     default String name(String column, String otherwise) {
         return has(column) ? name(column) : otherwise;
     }

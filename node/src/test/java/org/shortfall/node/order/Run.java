@@ -1,5 +1,6 @@
 package org.shortfall.node.order;
 
+import org.shortfall.model.LoadNotice;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -179,6 +180,12 @@ final class Run {
                 .anyMatch(other -> other.way() == Call.Way.OPEN && other.rows().containsAll(call.rows()));
     }
 
+    private boolean isLastOfItsOpening(Call call) {
+        return author.calls.stream()
+                .filter(other -> other.way() == Call.Way.OPEN && other.account().equals(call.account()))
+                .allMatch(other -> other.equals(call) || taken.contains(other));
+    }
+
     private String load(Call call) {
         if (isUndatedOpening(call)) {
             cluster.submit(UnknownTime.ofPositions(call.account())).requireNotRefused();
@@ -193,6 +200,9 @@ final class Run {
             if (ack.outcome() == Outcome.CONFLICT) {
                 throw new InvalidInputException("conflict " + ack.reason());
             }
+        }
+        if (call.way() == Call.Way.OPEN && isLastOfItsOpening(call)) {
+            cluster.submit(LoadNotice.endOfOpening(call.account())).requireNotRefused();
         }
         return acks.stream().map(ack -> ack.outcome().toString()).collect(Collectors.joining(" "));
     }

@@ -49,7 +49,7 @@ class FailoverTest extends WithCluster {
         cluster.node("b1").stop();
         cluster.node("c1").stop();
         cluster.node("a1").holding = true;
-        Account account = new Account(first, Method.RULES, BigDecimal.ONE);
+        Account account = Account.complete(first, Method.RULES, BigDecimal.ONE);
         CompletableFuture<Ack> ack = cluster.roaming().submit(account);
         // The first reply gives the stamp.
         cluster.node("a1").heldReplies.take().run();

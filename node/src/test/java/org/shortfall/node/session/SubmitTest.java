@@ -217,7 +217,7 @@ class SubmitTest extends WithCluster {
         CompletableFuture<Ack> bad = client.submit(fill(1, half, 1));
         CompletableFuture<Ack> good = client.submit(fill(2, first, 1));
         assertFails(bad, Reason.INVALID, "not valid Unicode");
-        assertFails(client.submit(new Account(half, Method.RULES, BigDecimal.ONE)), Reason.INVALID, "urrogate");
+        assertFails(client.submit(Account.complete(half, Method.RULES, BigDecimal.ONE)), Reason.INVALID, "urrogate");
         assertThat(good.join().outcome()).isEqualTo(Outcome.SAVED);
     }
 

@@ -212,7 +212,7 @@ class ShardRoomTest {
     void butItDoesFromAShardForWhichItKeepsABacklogUntilThatIsHeard() {
         apply(new Activation(Version.V5));
         apply(SharedNumbers.none(1, 3));
-        apply(records(new Account("A", Method.RULES, BigDecimal.ZERO)));
+        apply(records(Account.complete("A", Method.RULES, BigDecimal.ZERO)));
         int count = 70 * 4096;
         for (int from = 0; from < count; from += Records.MAX_INPUTS) {
             apply(new Records(
@@ -238,7 +238,7 @@ class ShardRoomTest {
 
     @Test
     void splitsAreTakenUntilMostOfTheReserveIsGone() {
-        Body split = records(new Split("actions", 1, "ACME", 2, 1, 1, 1));
+        Body split = records(new Split("actions", 1, "ACME", 2, 1, 1, 2));
         members.get(1).liveBytes = 3600 * MIB;
         members.get(2).liveBytes = 3600 * MIB;
         review(members);
@@ -305,13 +305,13 @@ class ShardRoomTest {
                 new CloseSource("venue"),
                 new SettledRange("venue", 0, 9),
                 new Dismissal("A", 2, "me", "why"),
-                new Account("A", Method.RULES, BigDecimal.ZERO));
+                Account.complete("A", Method.RULES, BigDecimal.ZERO));
         assertThat(refusal(first, essential)).isNull();
         assertThat(refusal(first, new StampRequest(0))).isNull();
         assertThat(List.of(
                         postings("A", ""),
                         records(new CloseSource("new")),
-                        records(new Tick("ACME", 1, 1), new Account("B", Method.RULES, BigDecimal.ZERO)),
+                        records(new Tick("ACME", 1, 1), Account.complete("B", Method.RULES, BigDecimal.ZERO)),
                         new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1)))))
                 .allSatisfy(body -> assertThat(refusal(first, body)).isNotNull());
     }
@@ -344,7 +344,7 @@ class ShardRoomTest {
         assertThat(past.apply(records(Instrument.stock("NEW", 1))).get(0)).startsWith("instrument NEW");
         assertThat(past.apply(records(new FillBust("busts", 1, FILL))).get(0)).startsWith("source busts");
         Body twoAccounts = records(
-                new Account("B", Method.RULES, BigDecimal.ZERO), new Account("C", Method.RULES, BigDecimal.ZERO));
+                Account.complete("B", Method.RULES, BigDecimal.ZERO), Account.complete("C", Method.RULES, BigDecimal.ZERO));
         assertThat(past.apply(twoAccounts)).containsOnlyKeys(1);
         assertThat(past.apply(twoAccounts).get(1)).startsWith("account C");
     }
@@ -356,7 +356,7 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(4, 4, 4, 4);
         Map<Integer, String> found = new HashMap<>();
 
-        limits.findRowsPast(records(new Account("B", Method.RULES, BigDecimal.ZERO)), known, found::put);
+        limits.findRowsPast(records(Account.complete("B", Method.RULES, BigDecimal.ZERO)), known, found::put);
         assertThat(found).isEmpty();
         limits.findRowsPast(records(new Fill("venue", 1, "B", "", "ACME", 1, 1, 0)), known, found::put);
         assertThat(found.get(0)).contains("define it first");

@@ -115,7 +115,7 @@ public final class ProbeBook {
                         .map(probe -> CutOff.ofOpening(probe.name(), market.wallNs(0) - 1))
                         .toList(),
                 all.stream()
-                        .map(probe -> new Account(probe.name(), Method.RULES, BigDecimal.valueOf(probe.cash())))
+                        .map(probe -> Account.complete(probe.name(), Method.RULES, BigDecimal.valueOf(probe.cash())))
                         .toList(),
                 all.stream()
                         .map(probe -> new OpeningPosition(probe.name(), "", market.shareName(probe.share()), 1))

@@ -110,7 +110,7 @@ public final class StagedDoubt {
             if (script != Script.FILL_BEFORE_AN_UNDATED_OPENING) {
                 inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
             }
-            inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
+            inputs.add(Account.complete(party.account, Method.RULES, AMPLE_CASH));
         }
         for (Party party : parties) {
             inputs.add(new OpeningPosition(party.account, "", name, Quantity.of(1), PRICE));

@@ -176,7 +176,7 @@ public final class Bookings {
         int account = names.accounts().intern(cash.account());
         int currency = instruments.currencyId(cash.currency());
         long fingerprint = Fingerprints.ofCash(account, currency, cash.amount());
-        StatedTime stated = times.of(account, cash.timeNs());
+        StatedTime stated = times.of(account, cash);
         IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, stated);
         if (seen != IdentityMatch.NEW) {
             Verdict verdict = repeats.of(seen, cash.id(), fingerprint, cash);
@@ -195,7 +195,8 @@ public final class Bookings {
         if (suspense.isFullFor(cash.source()) && needOfCash(account, currency, timeOf(cash)) != null) {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
-        identities.save(source, cash.sequence(), fingerprint, stated.toSaveNs(), account);
+        long savedNs = times.toSaveNs(account, cash, undated.wouldOpen(account, currency), timeOf(cash));
+        identities.save(source, cash.sequence(), fingerprint, savedNs, account);
         payments.saved(account, cash, timeOf(cash));
         place(progress.position(), cash);
         return Verdict.SAVED;

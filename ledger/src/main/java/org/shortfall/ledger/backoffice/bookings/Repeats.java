@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import org.shortfall.model.Delivery;
 import java.time.Instant;
 import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.core.Verdict;
@@ -30,6 +31,8 @@ public final class Repeats {
     private static final String NOT_COMPARED = "could not compare it with the original, which the shard no longer has";
     private static final String AT_ANOTHER_TIME =
             "it was saved before with another time: if it is a new one, send it under a new number";
+    private static final String WITH_NO_TIME =
+            "its number was saved before with these figures, and it has no time to show that it is a copy: give every row its time. If it is a new one, send it under a new number";
 
     private final Sections state;
     private final Identities identities;
@@ -117,6 +120,10 @@ public final class Repeats {
     /** Its time is no part of its content, so it is a duplicate. But its source's numbers may have started again. */
     private Verdict redated(NumberedId id, Input.ForAccount input) {
         StoredReason reason = reason(Reason.Cause.UNCHECKED_REPEAT, id, input);
+        if (stated(input).isUndated()) {
+            state.doubts.raise(accountOf(input), reason.withDetail(Wording.REPEATED_WITH_NO_TIME, reason.detail()));
+            return new Verdict(Outcome.DUPLICATE, WITH_NO_TIME);
+        }
         Instant time = Times.toInstant(stated(input).timeNs());
         state.doubts.raise(accountOf(input), reason.withDetail(Wording.AT_ANOTHER_TIME, reason.detail(), time));
         return new Verdict(Outcome.DUPLICATE, AT_ANOTHER_TIME);
@@ -171,7 +178,8 @@ public final class Repeats {
     private StatedTime stated(Input input) {
         return switch (input) {
             case Fill fill -> state.times.of(accountOf(fill), fill.timeNs());
-            case CashMovement cash -> state.times.of(accountOf(cash), cash.timeNs());
+            case CashMovement cash -> state.times.of(accountOf(cash), cash);
+            case Delivery delivery -> state.times.of(accountOf(delivery), delivery);
             default -> StatedTime.NONE;
         };
     }

@@ -77,6 +77,9 @@ public final class Definitions {
                     account.cash().signum() != 0 && state.openingCash.agrees(id, account.cash()));
         }
         Verdict verdict = state.accounts.define(id, account);
+        if (account.complete() && state.openingStages.end(id).equals(Verdict.SAVED)) {
+            verdict = Verdict.SAVED;
+        }
         if (isNew) {
             state.lookAlikes.defined(id);
         }

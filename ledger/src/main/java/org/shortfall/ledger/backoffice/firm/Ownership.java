@@ -174,6 +174,7 @@ public final class Ownership implements Section {
     private void drop(int account) {
         state.suspense.dropAllOf(account);
         state.newAccounts.stopWaiting(account);
+        state.openingStages.stages.remove(account);
         state.doubts.endAllOf(account);
         state.accounts.remove(account);
         effects.removed(account);

@@ -26,6 +26,11 @@ public final class AccountSets implements Section {
         Objects.requireNonNull(byInstrument.get(instrument)).add(account);
     }
 
+    boolean contains(int instrument, int account) {
+        RoaringBitmap accounts = byInstrument.get(instrument);
+        return accounts != null && accounts.contains(account);
+    }
+
     void forEach(int instrument, IntConsumer action) {
         RoaringBitmap accounts = byInstrument.get(instrument);
         if (accounts != null) {

@@ -64,6 +64,11 @@ public final class Loads {
 
     public Verdict take(LoadNotice notice) {
         int account = state.names.accounts().intern(notice.account());
+        if (notice.endsOpening() && state.versions.has(RuleChange.OPENINGS_ARE_ENDED)) {
+            return state.accounts.isDefined(account)
+                    ? state.openingStages.end(account)
+                    : state.openingStages.endEarly(account);
+        }
         Load old = latest.get(account);
         if (old != null && notice.startedNs() <= old.startedNs) {
             if (!notice.ended()) {
@@ -124,8 +129,9 @@ public final class Loads {
         end(account, open -> open.firstHolding == holding && open.startedNs < last.startedNs);
     }
 
-    /** A statement of the whole account makes up for every load that was interrupted. */
+    /** A statement of the whole account makes up for every load that was interrupted, and ends its opening. */
     public void end(int account) {
+        var _ = state.openingStages.end(account);
         end(account, _ -> true);
     }
 

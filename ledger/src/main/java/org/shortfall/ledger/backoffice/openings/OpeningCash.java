@@ -27,6 +27,10 @@ public final class OpeningCash {
             amounts.put(account, cash);
             state.newAccounts.defined(account, cash);
         }
+        if (state.versions.has(RuleChange.OPENINGS_ARE_ENDED)) {
+            state.openingStages.defined(
+                    account, cash.signum() != 0 || state.cutOffs.of(account).tradesNs() != 0);
+        }
         if (cash.signum() != 0) {
             state.undated.openedWithCash(account);
         }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import org.shortfall.model.Times;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.shortfall.model.RuleChange;
 
 /** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
 public final class Openings {
+    private static final String NEEDS_CUT_OFF =
+            "%s had a split or a dividend at %s, and this position could be from either side of it: give the opening its cut-off, with --as-of or as_of";
+
     private final Sections state;
     private final NameTables names;
     private final Suspense suspense;
@@ -74,6 +78,19 @@ public final class Openings {
             return Verdict.SAVED;
         }
         long latestActionNs = trades.latestActionNs(instrument);
+        if (latestActionNs != 0
+                && millionths != 0
+                && cutOffNs(account) == 0
+                && state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
+            if (!state.undated.holders.contains(instrument, account)) {
+                return Verdict.refused(NEEDS_CUT_OFF.formatted(
+                        names.instruments().spellings().name(spelling), Times.toInstant(latestActionNs)));
+            } else if (names.instruments().formerOwners.of(spelling).isEmpty()) {
+                // The holding was opened before the action, so this row can only be that file's again.
+                effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+                return Verdict.SAVED;
+            }
+        }
         state.undated.openedWith(
                 account,
                 instrument,
@@ -283,6 +300,7 @@ public final class Openings {
         trades.doubtIfDefinedAfterSplit(account, instrument, cutOffNs(account));
         state.statedActions.stated(account, instrument, cutOffNs(account), true);
         state.newAccounts.stopWaiting(account);
+        state.openingStages.grew(account);
         state.cutOffs.pastChanged(account, state.progress.position());
     }
 

@@ -221,13 +221,17 @@ public final class UndatedOpenings {
                 state.history.openedForeignBalance(account, state.postings.presentNs());
                 state.cutOffs.pastChanged(account, state.progress.position());
                 openedWithCash(account);
+                if (state.newAccounts.contains(account)) {
+                    state.openingStages.grew(account);
+                }
             }
         } else if (!hasTime) {
             mayBeFrom(account, new Untimed(0, state.postings.presentNs()));
         }
     }
 
-    private boolean wouldOpen(int account, int currency) {
+    /** Whether cash with no time in this currency would be the account's opening balance in it. */
+    public boolean wouldOpen(int account, int currency) {
         List<Long> opened = openedCurrencies.get(account);
         return currency != Terms.USD
                 && (opened == null ? state.cutOffs.of(account).tradesNs() == 0 : !opened.contains((long) currency));

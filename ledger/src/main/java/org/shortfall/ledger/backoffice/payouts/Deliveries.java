@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.ledger.identity.StatedTime;
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.math.BigDecimal;
@@ -69,14 +70,16 @@ public final class Deliveries {
         IntToLongFunction underName = name ->
                 mix(mix(mix(mix(6, account), book), name), delivery.contracts().millionths());
         long fingerprint = underName.applyAsLong(spelling);
-        IdentityMatch seen = state.identities.judge(source, delivery.sequence(), fingerprint);
+        StatedTime stated = state.times.of(account, delivery);
+        IdentityMatch seen = state.identities.judge(source, delivery.sequence(), fingerprint, stated);
         if (seen == IdentityMatch.DIFFERENT
                 && otherNames(delivery)
                         .mapToLong(underName)
                         .anyMatch(other ->
                                 state.identities.judge(source, delivery.sequence(), other) == IdentityMatch.SAME)) {
-            return Verdict.DUPLICATE;
-        } else if (seen != IdentityMatch.NEW) {
+            seen = state.identities.byTime(source, delivery.sequence(), stated);
+        }
+        if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, delivery.id(), fingerprint, delivery);
         }
         int option = trades.instrumentAt(spelling, delivery.timeNs());

@@ -87,6 +87,10 @@ public final class Disputes implements Section {
         } else if (verdict.outcome() == Outcome.SAVED) {
             booked(id, input);
             if (input instanceof Split split) {
+                if (state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
+                    // It may have been refused before for having no time.
+                    booked(id, split.timed(split.effectiveNs(), split.effectiveNs()));
+                }
                 state.arrivals.booked(id, split.effectiveNs());
                 doubtIfCrossed(id, split);
             } else if (input instanceof Dividend dividend) {

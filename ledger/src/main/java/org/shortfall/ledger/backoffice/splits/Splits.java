@@ -83,6 +83,9 @@ public final class Splits {
                 ? withdrawnBy(split, calendar.of(stock).toCome())
                 : null;
         String refusal = withdrawn == null ? refusal(split, stock) : null;
+        if (split.isImmediate() && state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
+            refusal = "effective is missing: without it, a position or a fill could be from either side of the split";
+        }
         if (state.versions.has(RuleChange.STOCK_MERGERS)
                 && stock == state.names.instruments().id(sent.instrument())
                 && wasMergedAway(sent.instrument())) {
