@@ -1,7 +1,5 @@
 package org.shortfall.cli;
 
-import org.shortfall.client.Ack;
-import org.shortfall.model.LoadNotice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,6 +20,7 @@ import org.shortfall.cli.csv.BadRows;
 import org.shortfall.cli.csv.FileCheck;
 import org.shortfall.cli.csv.FileSlice;
 import org.shortfall.cli.csv.InputFile;
+import org.shortfall.client.Ack;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.LoadNotices;
 import org.shortfall.client.Reconciler;
@@ -34,10 +33,12 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
+import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
@@ -105,7 +106,8 @@ final class LoadCommand extends Subcommand {
     @Override
     protected void run() throws IOException {
         if ((asOf != null || complete) && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
-            throw new InvalidInputException((complete ? "--complete" : "--as-of") + " is only for accounts and positions");
+            throw new InvalidInputException(
+                    (complete ? "--complete" : "--as-of") + " is only for accounts and positions");
         }
         if (statedAt != null && !kind.columns().contains(Stated.COLUMN)) {
             throw new InvalidInputException("a file of " + kind + " has no " + Stated.COLUMN);
@@ -169,7 +171,7 @@ final class LoadCommand extends Subcommand {
             Upload upload = new Upload(paceFor(cluster), progress);
             setCutOffs(cluster, file, check);
             cluster.submitAll(check.unknownTimes()).join();
-            cluster.submitAll(check.statedTerms()).join();
+            sendClaims(cluster, check);
             if (kind == RowKind.POSITIONS) {
                 boolean isAtOnce = check.parts().size() == 1 && LoadNotices.fitOneBatch(check.rows());
                 LoadNotices notices = new LoadNotices(cluster, isAtOnce ? Set.of() : check.holders());
@@ -189,6 +191,17 @@ final class LoadCommand extends Subcommand {
             endOpenings(cluster, check, upload);
             return upload;
         }
+    }
+
+    private static void sendClaims(ShortfallClient cluster, FileCheck check) {
+        List<StatedTerms> claims = check.statedTerms();
+        List<Ack> acks = cluster.submitAll(claims).join();
+        cluster.submitAll(IntStream.range(0, claims.size())
+                        .filter(i -> acks.get(i).reason().equals(StatedTerms.WITHDRAWN))
+                        .boxed()
+                        .flatMap(i -> check.othersLike(claims.get(i)).stream())
+                        .toList())
+                .join();
     }
 
     /** An account that lacks one of its rows is not complete, whatever the option says. */

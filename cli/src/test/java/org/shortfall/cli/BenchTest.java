@@ -139,7 +139,8 @@ class BenchTest {
             String check = "check --seconds 1 --cluster " + cluster.folder().path();
             shortfall(0, check);
             shortfall(0, check);
-            client.submit(Account.complete("ALICE", Method.RULES, BigDecimal.TEN)).join();
+            client.submit(Account.complete("ALICE", Method.RULES, BigDecimal.TEN))
+                    .join();
             assertThat(shortfall(1, check)).contains("needs a cluster of its own");
         }
     }

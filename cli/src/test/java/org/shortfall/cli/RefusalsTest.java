@@ -5,16 +5,10 @@ import static org.shortfall.model.Decimals.ONE;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.math.BigDecimal;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,16 +23,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.cluster.NodeConfig;
 import org.shortfall.fix.reports.Booker;
-import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.fix.reports.Texts;
-import org.shortfall.gateway.Gateway;
 import org.shortfall.model.Account;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
@@ -56,15 +46,10 @@ import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.Split;
-import org.shortfall.node.Node;
-import org.shortfall.provision.Provisioner;
-import org.shortfall.provision.Topologies;
 
 /** A bad input meets the same refusal, whichever way it comes. */
 class RefusalsTest {
-    private static final List<AutoCloseable> RUNNING = new ArrayList<>();
-
-    private static ClusterFolder folder;
+    private static InProcessCluster cluster;
     private static ShortfallClient client;
 
     @TempDir
@@ -72,19 +57,8 @@ class RefusalsTest {
 
     @BeforeAll
     static void start(@TempDir Path path) {
-        Provisioner.create(path.resolve("cluster"), Topologies.local(1, Topologies.freeBasePort(), false));
-        folder = ClusterFolder.open(path.resolve("cluster"));
-        for (NodeConfig config : folder.config().nodes()) {
-            Node.initialise(folder, config);
-            Node node = Node.start(folder, config.name());
-            RUNNING.add(node);
-            if (config.name().equals("a1")) {
-                RUNNING.add(Gateway.start(folder, config, node.access(), node::agreedTimeNs));
-            }
-        }
-        client = ShortfallClient.open(
-                ClientOptions.of(folder, "a", folder.adminToken()).withTimeout(Duration.ofMinutes(1)));
-        RUNNING.add(client);
+        cluster = new InProcessCluster(path);
+        client = cluster.client;
         client.submitAll(List.of(
                         Instrument.stock("ACME", 50 * ONE),
                         Instrument.option("CALL", Kind.CALL, ONE, "ACME", 50 * ONE),
@@ -95,9 +69,7 @@ class RefusalsTest {
 
     @AfterAll
     static void stop() throws Exception {
-        for (AutoCloseable each : RUNNING.reversed()) {
-            each.close();
-        }
+        cluster.close();
     }
 
     @ParameterizedTest
@@ -154,7 +126,7 @@ class RefusalsTest {
 
     static Stream<Arguments> otherInputs() {
         String option = "kind=put,price=1,strike=5,instrument=P,underlying=";
-        String split = "source=s,sequence=1,new_shares=2,old_shares=1,instrument=";
+        String split = "source=s,sequence=1,new_shares=2,old_shares=1,effective=2025-01-06T14:30:00Z,instrument=";
         return Stream.of(
                 bad(
                         "fills",
@@ -229,7 +201,7 @@ class RefusalsTest {
             throws Exception {
         Path file = Files.write(
                 files.resolve("bad.csv"), List.of(String.join(",", row.keySet()), String.join(",", row.values())));
-        assertThat(Shell.run("load", kind, file, "--cluster", folder.path()).err())
+        assertThat(Shell.run("load", kind, file, "--cluster", cluster.path).err())
                 .contains("nothing was loaded", refusal);
         assertThat(post(kind, row)).contains(refusal);
         assertThat(submit(input)).contains(refusal);
@@ -244,16 +216,7 @@ class RefusalsTest {
     }
 
     private static String post(String kind, Map<String, String> row) throws Exception {
-        NodeConfig node = folder.config().node("a1");
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + node.host() + ":" + node.httpPort() + "/v1/" + kind))
-                .header("Authorization", "Bearer " + folder.adminToken())
-                .POST(HttpRequest.BodyPublishers.ofString(new ObjectMapper().writeValueAsString(List.of(row))))
-                .build();
-        try (HttpClient http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
-        }
+        return cluster.post(kind, new ObjectMapper().writeValueAsString(List.of(row)));
     }
 
     /** Of two cells with one name, the later stands. */

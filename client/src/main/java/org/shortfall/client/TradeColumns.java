@@ -5,6 +5,7 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Predicate;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
@@ -131,6 +132,16 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
         Execution execution =
                 new Execution(id, books[row], instruments.get(row), quantity.abs(), prices[row], timesNs[row]);
         return orders.length(row) == 0 ? execution : new OrderFill(execution, orders.get(row));
+    }
+
+    /** Whether the instrument of any row has a name of at least so many bytes that passes the test. */
+    public boolean anyInstrument(int leastLength, Predicate<String> test) {
+        for (int row = 0; row < size; row++) {
+            if (instruments.length(row) >= leastLength && test.test(instruments.get(row))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isExecution(int row) {

@@ -16,11 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
-import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.protocol.service.Query;
 

@@ -18,10 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
-import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -240,9 +240,6 @@ class TradesSentAgainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A claim comes ahead of its fill, so the shard does not know that this one is a repeat",
-            withExceptions = AssertionError.class)
     void andIsNotRaisedAgainByAResend() {
         play("Ee!Ee", "15=USD");
         assertHolds(false);

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Revocations;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.Access;
@@ -154,10 +155,11 @@ public final class Gateway implements AutoCloseable {
         ShortfallClient anySite = trades.forShortCalls();
         ReadEndpoints reads = new ReadEndpoints(ownSite, node.shard());
         List<HttpRoute> routes = new ArrayList<>(reads.routes());
-        routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies()).routes());
-        routes.addAll(
-                new InputEndpoints(trades, admin, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
-                        .routes());
+        OptionNames options = new OptionNames(new ClusterDirectory(anySite, node.shard()));
+        routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies(), options).routes());
+        routes.addAll(new InputEndpoints(
+                        trades, admin, ownSite, new AckTokens(anySite), options, inputs -> lackOfRoom.apply(inputs))
+                .routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), adminToken).routes());
         routes.add(new StreamEndpoint(streams, budget, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());

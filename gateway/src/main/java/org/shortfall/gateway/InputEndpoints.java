@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import org.shortfall.model.LoadNotice;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
@@ -28,6 +28,7 @@ import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
@@ -51,6 +52,7 @@ record InputEndpoints(
         InputClients admin,
         ShortfallClient ownSite,
         AckTokens tokens,
+        OptionNames options,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
 
@@ -90,7 +92,6 @@ record InputEndpoints(
     }
 
     private HttpRoute rows(String path, Role role, RowKind kind) {
-        List<String> fields = kind.columns();
         InputClients clients = role == Role.ADMIN ? admin : trades;
         return HttpRoute.post(path, role, call -> {
             byte[] bytes = call.takeBody();
@@ -99,31 +100,40 @@ record InputEndpoints(
                 case EXECUTIONS -> plainRows(bytes, call).executions();
                 default -> null;
             };
-            if (plain != null) {
+            if (plain != null && !options.anyUnknownIn(plain)) {
                 return submit(clients, call, plain);
+            } else if (plain != null) {
+                call.room.giveBack(plain.size() * JsonBody.BYTES_PER_ROW);
             }
-            Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
-            List<Input> inputs = JsonBody.read(
-                    bytes,
-                    call.room,
-                    call.agreedNs(),
-                    body -> body.rows(fields, row -> {
-                        Input input = kind.read(row);
-                        row.unknownTime(input).ifPresent(unknownTimes::add);
-                        return input;
-                    }));
-            if (unknownTimes.isEmpty()) {
-                return submit(clients, call, inputs);
-            }
-            require(call.holder().refusalOf(inputs));
-            // A row must never be booked without its flag, so the flags are saved first.
-            ListChecks.requireSendable(inputs);
-            requireRoom(inputs);
-            return reply(
-                    call,
-                    send(clients, call, List.copyOf(unknownTimes))
-                            .thenComposeAsync(_ -> sendRest(clients, call, inputs), Gateway.WORKERS));
+            // Reading a name may wait for the cluster, which a connection's thread must not.
+            return CompletableFuture.completedFuture(bytes)
+                    .thenComposeAsync(body -> readAndSend(clients, call, kind, body), Gateway.WORKERS);
         });
+    }
+
+    private CompletableFuture<HttpReply> readAndSend(InputClients clients, HttpCall call, RowKind kind, byte[] bytes) {
+        UnaryOperator<JsonRow> named = options.resolver(kind);
+        Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
+        List<Input> inputs = JsonBody.read(
+                bytes,
+                call.room,
+                call.agreedNs(),
+                body -> body.rows(kind.columns(), row -> {
+                    Input input = kind.read(named.apply(row));
+                    row.unknownTime(input).ifPresent(unknownTimes::add);
+                    return input;
+                }));
+        if (unknownTimes.isEmpty()) {
+            return submit(clients, call, inputs);
+        }
+        require(call.holder().refusalOf(inputs));
+        // A row must never be booked without its flag, so the flags are saved first.
+        ListChecks.requireSendable(inputs);
+        requireRoom(inputs);
+        return reply(
+                call,
+                send(clients, call, List.copyOf(unknownTimes))
+                        .thenComposeAsync(_ -> sendRest(clients, call, inputs), Gateway.WORKERS));
     }
 
     /**
@@ -131,12 +141,13 @@ record InputEndpoints(
      * say that this call completes its account's opening.
      */
     private HttpRoute openings(String path, RowKind kind) {
-        List<String> fields = Stream.concat(kind.columns().stream(), Stream.of(AS_OF))
-                .toList();
+        List<String> fields =
+                Stream.concat(kind.columns().stream(), Stream.of(AS_OF)).toList();
         return HttpRoute.post(path, Role.ADMIN, call -> {
             Map<String, CutOff> cutOffs = new LinkedHashMap<>();
             Set<String> undated = new LinkedHashSet<>();
             Set<String> completed = new LinkedHashSet<>();
+            UnaryOperator<JsonRow> named = options.resolver(kind);
             List<Input> inputs = JsonBody.read(
                     call,
                     body -> body.rows(fields, row -> {
@@ -153,7 +164,7 @@ record InputEndpoints(
                         if (row.completesOpening()) {
                             completed.add(row.name("account"));
                         }
-                        return kind.read(row);
+                        return kind.read(named.apply(row));
                     }));
             undated.removeAll(cutOffs.keySet());
             if (cutOffs.isEmpty() && undated.isEmpty() && completed.isEmpty()) {
@@ -168,7 +179,8 @@ record InputEndpoints(
                     ? send(admin, call, inputs)
                     : send(admin, call, List.copyOf(first))
                             .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS);
-            return reply(call, sent.thenComposeAsync(acks -> endOpenings(call, completed, inputs, acks), Gateway.WORKERS));
+            return reply(
+                    call, sent.thenComposeAsync(acks -> endOpenings(call, completed, inputs, acks), Gateway.WORKERS));
         });
     }
 
@@ -183,11 +195,15 @@ record InputEndpoints(
         if (completed.isEmpty()) {
             return CompletableFuture.completedFuture(acks);
         }
-        return send(admin, call, completed.stream().<Input>map(LoadNotice::endOfOpening).toList())
+        return send(
+                        admin,
+                        call,
+                        completed.stream().<Input>map(LoadNotice::endOfOpening).toList())
                 .thenApply(ends -> {
                     Token after = AckReplies.tokenOf(ends, call.emptyToken());
                     return acks.stream()
-                            .map(ack -> new Ack(ack.outcome(), ack.reason(), ack.token().merge(after), ack.answer(), ack.resent()))
+                            .map(ack -> new Ack(
+                                    ack.outcome(), ack.reason(), ack.token().merge(after), ack.answer(), ack.resent()))
                             .toList();
                 });
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Break;
@@ -27,7 +28,11 @@ import org.shortfall.protocol.service.Query;
 
 /** Exports of positions and cash, and statements to compare or to book. */
 record StatementEndpoints(
-        ShortfallClient ownSite, ShortfallClient anySite, ReadEndpoints reads, LongReplies longReplies) {
+        ShortfallClient ownSite,
+        ShortfallClient anySite,
+        ReadEndpoints reads,
+        LongReplies longReplies,
+        OptionNames options) {
     /** An export of up to this many packed bytes is a few megabytes of JSON, and is sent whole. */
     static final int SHORT_EXPORT_BYTES = 256 << 10;
 
@@ -118,12 +123,13 @@ record StatementEndpoints(
     }
 
     /** The statement has books if any of its rows has that field, even empty. */
-    private static Sent read(HttpCall call) {
+    private Sent read(HttpCall call) {
+        UnaryOperator<JsonRow> named = options.resolver(RowKind.POSITIONS);
         List<OpeningPosition> positions = new ArrayList<>();
         List<Boolean> haveBooks = new ArrayList<>();
         Statement cash = Statement.withoutBooks();
         JsonBody.Reading<?> readPositions = body -> haveBooks.addAll(body.rows(RowKind.POSITIONS.columns(), row -> {
-            positions.add((OpeningPosition) RowKind.POSITIONS.read(row));
+            positions.add((OpeningPosition) RowKind.POSITIONS.read(named.apply(row)));
             return row.texts().containsKey("book");
         }));
         JsonBody.Reading<?> readCash = body -> body.rows(

@@ -98,7 +98,7 @@ class ActionsApiTest {
     @Test
     void aWhatIfSaysThatItsProposedFillUsesAnOverride() throws Exception {
         holdStock("HALTED", "manual");
-        post("accounts", "{'account':'BUYER','cash':'1000'}");
+        post("accounts", "{'complete':true,'account':'BUYER','cash':'1000'}");
         post("overrides", "{'instrument':'HALTED','price':'10','operator':'ann','reason':'halted'}");
 
         JsonNode reply = cluster.post(
@@ -126,7 +126,7 @@ class ActionsApiTest {
         post(
                 "instruments",
                 "{'instrument':'CL','kind':'future','price':'10','multiplier':1000,'contract_margin':'7500'}");
-        post("accounts", "{'account':'OIL','cash':'10000'}");
+        post("accounts", "{'complete':true,'account':'OIL','cash':'10000'}");
         post("fills", "{'source':'oil','sequence':1,'account':'OIL','instrument':'CL','quantity':1,'price':'10'}");
         assertThat(answer("OIL").get("stale").asBoolean()).isTrue();
 
@@ -150,7 +150,7 @@ class ActionsApiTest {
 
     @Test
     void currenciesAreConvertedExactlyWhicheverIsDefinedFirst() throws Exception {
-        post("accounts", "{'account':'FX','cash':'10000'}");
+        post("accounts", "{'complete':true,'account':'FX','cash':'10000'}");
         post("instruments", "{'instrument':'SAP','kind':'stock','price':'200','currency':'EUR'}");
         post("positions", "{'account':'FX','instrument':'SAP','quantity':100}");
         post("cash", "{'source':'bank','sequence':1,'account':'FX','amount':'-15000','currency':'EUR'}");
@@ -175,14 +175,17 @@ class ActionsApiTest {
         }
 
         // 110 shares become 36 at EUR 600, and EUR 400 is paid for the rest: the charge on it goes.
-        post("splits", "{'source':'xetra','sequence':2,'instrument':'SAP','new_shares':1,'old_shares':3}");
+        post(
+                "splits",
+                "{'source':'xetra','sequence':2,'instrument':'SAP','new_shares':1,'old_shares':3,'effective':'%s'}"
+                        .formatted(Instant.now()));
         assertFigures("FX", "9374.99", "7731.26");
     }
 
     @Test
     void fractionsKeepEveryDigitOverHttp() throws Exception {
         post("instruments", "{'instrument':'BILL','kind':'bond','price':'99.501953125','multiplier':0.01}");
-        post("accounts", "{'account':'FACE'}");
+        post("accounts", "{'complete':true,'account':'FACE'}");
         post("positions", "{'account':'FACE','instrument':'BILL','quantity':50000}");
         String fill = "{'source':'face','sequence':%d,'account':'FACE','instrument':'%s','quantity':%s,'price':'99'}";
         post("fills", fill.formatted(1, "BILL", "'0.5'"));
@@ -204,7 +207,7 @@ class ActionsApiTest {
         post(
                 "instruments",
                 "{'instrument':'BAY1','kind':'put','price':'0.5','underlying':'BAY','strike':'5','deliverable':10}");
-        post("accounts", "{'account':'LAG','cash':'1000'}");
+        post("accounts", "{'complete':true,'account':'LAG','cash':'1000'}");
         post("positions", "{'account':'LAG','instrument':'BAY1','quantity':-1}");
 
         // It delivers 4 for each unit, so it is worth no less than 5 - 4 - 0.08.
@@ -222,7 +225,7 @@ class ActionsApiTest {
         post("instruments", "{'instrument':'WIDE','kind':'index','price':'100','option_rate':'0.15'}");
         post("instruments", option.formatted("W95", "3", "95"));
         post("instruments", option.formatted("W90", "1", "90"));
-        post("accounts", "{'account':'SELLER','cash':'1000','house_multiplier':'1.5'}");
+        post("accounts", "{'complete':true,'account':'SELLER','cash':'1000','house_multiplier':'1.5'}");
         post("positions", "{'account':'SELLER','instrument':'W95','quantity':-2}");
         post("positions", "{'account':'SELLER','instrument':'W90','quantity':1}");
 
@@ -252,7 +255,7 @@ class ActionsApiTest {
     /** An account of the stock's name holds 100 shares at 100. */
     private static void holdStock(String name, String feed) throws Exception {
         post("instruments", "{'instrument':'%s','kind':'stock','price':'100','feed':'%s'}".formatted(name, feed));
-        post("accounts", "{'account':'%s'}".formatted(name));
+        post("accounts", "{'complete':true,'account':'%s'}".formatted(name));
         post("positions", "{'account':'%s','instrument':'%s','quantity':100}".formatted(name, name));
     }
 

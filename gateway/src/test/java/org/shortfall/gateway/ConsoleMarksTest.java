@@ -34,7 +34,7 @@ class ConsoleMarksTest {
         browser = new Browser();
         cluster = new HttpCluster(folder, 2, false);
         stock("ELM");
-        save("accounts", rows(SHORT, "{'account':'short-%d'}"));
+        save("accounts", rows(SHORT, "{'complete':true,'account':'short-%d'}"));
         save("positions", rows(SHORT, "{'account':'short-%d','instrument':'ELM','quantity':100}"));
         save(
                 "cash",
@@ -248,7 +248,7 @@ class ConsoleMarksTest {
     @Test
     @Order(8)
     void everyDoubtCanBeReached() throws Exception {
-        save("accounts", "{'account':'unbooked','cash':'1'}");
+        save("accounts", "{'complete':true,'account':'unbooked','cash':'1'}");
         save(
                 "unbooked-reports",
                 rows(150, "{'source':'drop','exec_id':'e%d','account':'unbooked','cause':'no price'}"));
@@ -320,7 +320,7 @@ class ConsoleMarksTest {
     }
 
     private static void holder(String account, String instrument) throws Exception {
-        save("accounts", "{'account':'%s','cash':'1000'}".formatted(account));
+        save("accounts", "{'complete':true,'account':'%s','cash':'1000'}".formatted(account));
         save("positions", "{'account':'%s','instrument':'%s','quantity':1}".formatted(account, instrument));
     }
 

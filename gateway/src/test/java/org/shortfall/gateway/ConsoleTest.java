@@ -110,7 +110,7 @@ class ConsoleTest {
 
     @Test
     void anAccountShowsItsPartsAndAnswersWhatIf() throws Exception {
-        post("accounts", "{'account':'fund','method':'portfolio','cash':'-15000'}");
+        post("accounts", "{'complete':true,'account':'fund','method':'portfolio','cash':'-15000'}");
         post(
                 "positions",
                 "{'account':'fund','book':'long','instrument':'ACME','quantity':1000}",
@@ -147,7 +147,7 @@ class ConsoleTest {
         post(
                 "instruments",
                 "{'instrument':'CL','kind':'future','price':'70','multiplier':1000,'contract_margin':'6000','feed':'manual'}");
-        post("accounts", "{'account':'oil','cash':'10000'}");
+        post("accounts", "{'complete':true,'account':'oil','cash':'10000'}");
         post("fills", "{'source':'oil','sequence':1,'account':'oil','instrument':'CL','quantity':1,'price':'70'}");
         browser.submit(SEARCH, "oil");
         browser.sees("#account-equity", "10,000.00");
@@ -253,7 +253,7 @@ class ConsoleTest {
     void namesStayTextAndSuspenseIsFlaggedUntilItClears() throws Exception {
         String name = "<img src=x onerror=alert(1)>&amp;/?#%2F+é";
         String unknown = "<script>alert(2)</script>";
-        post("accounts", "{'account':'%s','cash':'-1'}".formatted(name));
+        post("accounts", "{'complete':true,'account':'%s','cash':'-1'}".formatted(name));
         post("positions", "{'account':'%s','book':'<b>x</b>','instrument':'ACME','quantity':-1}".formatted(name));
         post(
                 "fills",
@@ -405,7 +405,7 @@ class ConsoleTest {
 
     @Test
     void aDoubtedFillIsToBeCorrectedAndOnlyDismissedIfItIsRight() throws Exception {
-        post("accounts", "{'account':'fat-finger','cash':'1000000'}");
+        post("accounts", "{'complete':true,'account':'fat-finger','cash':'1000000'}");
         String fill = "'account':'fat-finger','instrument':'ACME','quantity':10,'price':'4000'";
         String time = "time':'" + Instant.now() + "'";
         post("fills", "{'source':'fat','sequence':1," + fill + ",'" + time + "}");
@@ -488,7 +488,7 @@ class ConsoleTest {
     @Test
     @Order(Integer.MAX_VALUE - 1)
     void fortyThousandInShortfallDrawOnlyTheRowsInViewAndOneOutOfViewRisesByItself() throws Exception {
-        post("accounts", rows(40_000, "{'account':'many-%d'}"));
+        post("accounts", rows(40_000, "{'complete':true,'account':'many-%d'}"));
         post("cash", rows(40_000, "{'source':'many','sequence':%1$d,'account':'many-%1$d','amount':'-%1$d'}"));
         watch("many-");
         browser.await(
@@ -506,7 +506,7 @@ class ConsoleTest {
     @Order(Integer.MAX_VALUE)
     void aLostShardMakesTheListPartialAndACutOffSiteOffersTheOthers() throws Exception {
         post("instruments", "{'instrument':'HALF','kind':'stock','price':'10','feed':'manual'}");
-        post("accounts", rows(20, "{'account':'half-%d'}"));
+        post("accounts", rows(20, "{'complete':true,'account':'half-%d'}"));
         post("positions", rows(20, "{'account':'half-%d','instrument':'HALF','quantity':1}"));
         post("marks", "{'instrument':'HALF','price':'10'}");
         post("marks", "{'instrument':'HALF','price':'1010'}");
@@ -552,7 +552,7 @@ class ConsoleTest {
     @Test
     void searchTrimsIgnoresCaseAndFindsAccountsThatAreNotShort() throws Exception {
         debtor("ACC107", "-5");
-        post("accounts", "{'account':'ACC1'}", "{'account':'Big Solvent Fund'}");
+        post("accounts", "{'complete':true,'account':'ACC1'}", "{'complete':true,'account':'Big Solvent Fund'}");
         watch(" acc1 ");
         browser.sees(NAMES, "ACC107");
         browser.sees("#found button", "ACC1", "ACC107");
@@ -565,7 +565,7 @@ class ConsoleTest {
     @Test
     void everyPositionCanBeReachedAndNothingIsCutOnASmallScreen() throws Exception {
         String name = "Northgate Global Opportunities Master Fund II";
-        post("accounts", "{'account':'%s','cash':'-9000000000'}".formatted(name));
+        post("accounts", "{'complete':true,'account':'%s','cash':'-9000000000'}".formatted(name));
         post(
                 "positions",
                 rows(101, "{'account':'" + name + "','book':'b%1$d','instrument':'ACME','quantity':%1$d0000}"));
@@ -664,13 +664,13 @@ class ConsoleTest {
     }
 
     private static void account(String name, String cash, String instrument, int quantity) throws Exception {
-        post("accounts", "{'account':'%s','cash':'%s'}".formatted(name, cash));
+        post("accounts", "{'complete':true,'account':'%s','cash':'%s'}".formatted(name, cash));
         post("positions", "{'account':'%s','instrument':'%s','quantity':%d}".formatted(name, instrument, quantity));
     }
 
     /** An account that is defined with a debit would be flagged for a minute, as its positions may be to come. */
     private static void debtor(String name, String cash) throws Exception {
-        post("accounts", "{'account':'%s'}".formatted(name));
+        post("accounts", "{'complete':true,'account':'%s'}".formatted(name));
         deposit(name, cash);
     }
 

@@ -117,7 +117,10 @@ class CorporateActionsApiTest {
         post("positions", "{'account':'%s','instrument':'%s','quantity':1}".formatted(account, high));
         Instant before = Instant.now();
 
-        post("splits", "{'source':'split','sequence':1,'instrument':'TWO','new_shares':2,'old_shares':1}");
+        post(
+                "splits",
+                "{'source':'split','sequence':1,'instrument':'TWO','new_shares':2,'old_shares':1,'effective':'%s'}"
+                        .formatted(Instant.now()));
         publish("chain", 1, low, "3");
         awaitEquity(account, "10600.00");
 
@@ -145,7 +148,10 @@ class CorporateActionsApiTest {
                 "instruments",
                 "{'instrument':'ODD-C','kind':'call','price':'15','underlying':'ODD','strike':'120','feed':'manual'}");
         post("positions", "{'account':'%s','instrument':'ODD-C','quantity':1}".formatted(account));
-        post("splits", "{'source':'odd','sequence':1,'instrument':'ODD','new_shares':3,'old_shares':2}");
+        post(
+                "splits",
+                "{'source':'odd','sequence':1,'instrument':'ODD','new_shares':3,'old_shares':2,'effective':'%s'}"
+                        .formatted(Instant.now()));
         assertThat(get("/v1/accounts/" + account).findValuesAsText("reason")).contains("unadjusted_option");
 
         post(
@@ -166,7 +172,10 @@ class CorporateActionsApiTest {
     void aFeedThatStillQuotesAMergedStockDoesNotPriceItsBuyer() throws Exception {
         String account = holder("TARGET", "deal");
         post("instruments", "{'instrument':'BUYER','kind':'stock','price':'200','feed':'deal'}");
-        post("splits", "{'source':'deal','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2}");
+        post(
+                "splits",
+                "{'source':'deal','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2,'effective':'%s'}"
+                        .formatted(Instant.now()));
         post("symbol-changes", "{'instrument':'TARGET','new_symbol':'BUYER'}");
         post("instruments", "{'instrument':'LAST','kind':'stock','price':'1','feed':'deal'}");
         post("positions", "{'account':'%s','instrument':'LAST','quantity':1}".formatted(account));
@@ -196,7 +205,7 @@ class CorporateActionsApiTest {
                 .findFirst()
                 .orElseThrow();
         post("instruments", "{'instrument':'%s','kind':'stock','price':'100','feed':'%s'}".formatted(stock, feed));
-        post("accounts", "{'account':'%s'}".formatted(account));
+        post("accounts", "{'complete':true,'account':'%s'}".formatted(account));
         post("positions", "{'account':'%s','instrument':'%s','quantity':100}".formatted(account, stock));
         return account;
     }

@@ -41,7 +41,9 @@ class DoubtsApiTest {
 
     @Test
     void aDoubtShowsInEveryReadUntilItIsDismissed() throws Exception {
-        post("accounts", "{'account':'RICH','cash':'100'},{'account':'CLEAN','cash':'100'}");
+        post(
+                "accounts",
+                "{'complete':true,'account':'RICH','cash':'100'},{'complete':true,'account':'CLEAN','cash':'100'}");
         post("unbooked-reports", "{'source':'drop','exec_id':'e1','account':'RICH','cause':'it has no price'}");
 
         JsonNode answer = get("accounts/RICH");
@@ -78,7 +80,7 @@ class DoubtsApiTest {
     @Test
     void aDeadFeedIsNamedAndSoAreItsHolders() throws Exception {
         post("instruments", "{'instrument':'ACME','kind':'stock','price':'10','feed':'silent'}");
-        post("accounts", "{'account':'HOLDER','cash':'100'}");
+        post("accounts", "{'complete':true,'account':'HOLDER','cash':'100'}");
         post("fills", "{'source':'s','sequence':1,'account':'HOLDER','instrument':'ACME','quantity':1,'price':'10'}");
 
         assertThat(get("accounts/HOLDER").get("reasons")).anySatisfy(DoubtsApiTest::namesTheFeed);
@@ -99,8 +101,13 @@ class DoubtsApiTest {
                         + "{'instrument':'PUT','kind':'put','price':'2','underlying':'WHALE','strike':'50',"
                         + "'expiry':'2099-12-18','feed':'manual'}");
         // Each pod has 10,000 of the stock against a debit of 8,000 and a charge of 2,500, so it is 500 short.
-        post("accounts", rows(6, "{'account':'POD%d','cash':'-8000'}") + ",{'account':'BEAR','cash':'20000'}");
-        post("accounts", "{'account':'PUTS','cash':'0'},{'account':'SWISS','cash':'0'}");
+        post(
+                "accounts",
+                rows(6, "{'complete':true,'account':'POD%d','cash':'-8000'}")
+                        + ",{'complete':true,'account':'BEAR','cash':'20000'}");
+        post(
+                "accounts",
+                "{'complete':true,'account':'PUTS','cash':'0'},{'complete':true,'account':'SWISS','cash':'0'}");
         post("cash", "{'source':'bank','sequence':1,'account':'SWISS','amount':'400','currency':'CHF'}");
         post(
                 "positions",
@@ -152,7 +159,7 @@ class DoubtsApiTest {
                 "instruments",
                 "{'instrument':'GBP','kind':'fx','price':'1.5','feed':'manual'},"
                         + "{'instrument':'BP','kind':'stock','price':'4','currency':'GBP','feed':'manual'}");
-        post("accounts", "{'account':'PENCE','cash':'0'}");
+        post("accounts", "{'complete':true,'account':'PENCE','cash':'0'}");
         String fill =
                 "{'source':'pence','sequence':%s,'account':'PENCE','instrument':'BP','quantity':%d,'price':'400'}";
         post("fills", rows(10, fill.formatted("%d", 1)) + "," + fill.formatted(99, -10_000));
@@ -170,7 +177,7 @@ class DoubtsApiTest {
 
     @Test
     void aSubscriberHearsOfAFlagThatChangesOnOneSideOfZero() throws Exception {
-        post("accounts", "{'account':'WATCHED','cash':'100'}");
+        post("accounts", "{'complete':true,'account':'WATCHED','cash':'100'}");
         BlockingQueue<StreamEvent> events = new LinkedBlockingQueue<>();
         try (ShortfallClient client =
                 ShortfallClient.open(ClientOptions.of(cluster.folder, "b", cluster.folder.adminToken()))) {

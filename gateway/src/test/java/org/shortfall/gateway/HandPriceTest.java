@@ -21,7 +21,7 @@ class HandPriceTest {
                 .toString();
         try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
             cluster.save("/v1/instruments", "[{'instrument':'ELM','kind':'stock','price':'100','feed':'manual'}]");
-            cluster.save("/v1/accounts", "[{'account':'A'}]");
+            cluster.save("/v1/accounts", "[{'complete':true,'account':'A'}]");
             cluster.save("/v1/positions", "[{'account':'A','instrument':'ELM','quantity':10}]");
             cluster.save("/v1/marks", "[{'instrument':'ELM','price':'101','time':'%s'}]".formatted(time));
             while (!cluster.read("/v1/accounts/A").findValuesAsText("reason").contains("hand_price")) {

@@ -80,7 +80,7 @@ class StatementApiTest {
 
     @Test
     void aStatementIsComparedBookedAndExported() throws Exception {
-        post("accounts", "[{'account':'A','cash':'1000'},{'account':'B','cash':'5'}]");
+        post("accounts", "[{'complete':true,'account':'A','cash':'1000'},{'account':'B','cash':'5'}]");
         cluster.post("a1", "/v1/positions", "[{'account':'A','instrument':'ES','quantity':1}]")
                 .isError(422, "price");
         post("positions", "[{'account':'A','instrument':'ES','quantity':1,'price':'5890'}]");
@@ -112,7 +112,7 @@ class StatementApiTest {
     @CsvSource({"0", "1"})
     void aStatementWhoseCallerHasGoneBooksNothing(int looksWhileItWaits) throws Exception {
         String account = "GONE" + looksWhileItWaits;
-        post("accounts", "[{'account':'%s','cash':'1000'}]".formatted(account));
+        post("accounts", "[{'complete':true,'account':'%s','cash':'1000'}]".formatted(account));
         AtomicInteger looks = new AtomicInteger();
         Caller leaving = new Caller() {
             @Override
@@ -138,7 +138,7 @@ class StatementApiTest {
 
     @Test
     void aStatementIsJournaledUnderItsTokensName() throws Exception {
-        post("accounts", "[{'account':'SIGNED'}]");
+        post("accounts", "[{'complete':true,'account':'SIGNED'}]");
         String secret = post("tokens", "{'name':'clerk','roles':['admin']}")
                 .get("secret")
                 .asText();
@@ -219,7 +219,9 @@ class StatementApiTest {
             int equity,
             boolean flagged)
             throws Exception {
-        post("accounts", "[{'account':'%s','cash':'1000','as_of':'2025-03-03T21:00:00Z'}]".formatted(account));
+        post(
+                "accounts",
+                "[{'complete':true,'account':'%s','cash':'1000','as_of':'2025-03-03T21:00:00Z'}]".formatted(account));
         String trade = "[{'source':'%s','account':'%1$s','instrument':'%s','quantity':40,'price':'%d',"
                 .formatted(account, instrument, price);
         post("fills", trade + "'sequence':1,'time':'2025-03-04T15:00:00Z'}]");
@@ -242,7 +244,7 @@ class StatementApiTest {
 
     @Test
     void spacesAroundANameAreDroppedAsInAFile() throws Exception {
-        post("accounts", "[{'account':' PADDED\u00A0'}]");
+        post("accounts", "[{'complete':true,'account':' PADDED\u00A0'}]");
         post("positions", "[{'account':'PADDED  ','book':' ','instrument':'X ','quantity':3}]");
 
         assertThat(get("export/positions").get("positions").toString())
@@ -253,7 +255,7 @@ class StatementApiTest {
     void noReadFindsHalfOfALargeCallUnflagged() throws Exception {
         post("accounts", "[{'account':'WIDE','cash':'-30000'}]");
         String rows = IntStream.range(0, 5000)
-                .mapToObj("{'account':'WIDE','book':'%d','instrument':'X','quantity':1}"::formatted)
+                .mapToObj("{'complete':true,'account':'WIDE','book':'%d','instrument':'X','quantity':1}"::formatted)
                 .collect(Collectors.joining(",", "[", "]"));
         CompletableFuture<?> loading = CompletableFuture.runAsync(() -> post("positions", rows));
         while (!loading.isDone()) {
@@ -272,7 +274,7 @@ class StatementApiTest {
         String opened = "'as_of':'" + hoursAgo(100) + "'";
         post("instruments", """
             [{'instrument':'D1','kind':'stock','price':'50'},{'instrument':'D2','kind':'stock','price':'50'}]""");
-        post("accounts", "[{'account':'DIV','cash':'10000'," + opened + "}]");
+        post("accounts", "[{'complete':true,'account':'DIV','cash':'10000'," + opened + "}]");
         post("positions", "[{'account':'DIV','instrument':'D1','quantity':-1000," + opened + "}]");
         String dividend = "[{'source':'div','sequence':%d,'instrument':'D%1$d','amount':'%s','ex_time':'%s'}]";
         String fill =
@@ -311,7 +313,7 @@ class StatementApiTest {
     void aDividendsPaymentThatIsLoadedAsCashIsFlaggedUntilItIsTakenOut() throws Exception {
         String opened = "'account':'TWICE','as_of':'" + hoursAgo(100) + "'";
         post("instruments", "[{'instrument':'D3','kind':'stock','price':'50'}]");
-        post("accounts", "[{'cash':'0'," + opened + "}]");
+        post("accounts", "[{'complete':true,'cash':'0'," + opened + "}]");
         post("positions", "[{'instrument':'D3','quantity':333," + opened + "}]");
         post(
                 "dividends",
@@ -339,7 +341,7 @@ class StatementApiTest {
     @Test
     void aCurrencyAmongPositionsNeedsTheBalances() throws Exception {
         post("instruments", "[{'instrument':'CHF','kind':'fx','price':'1.1'}]");
-        post("accounts", "[{'account':'SWISS'}]");
+        post("accounts", "[{'complete':true,'account':'SWISS'}]");
 
         cluster.post("a1", "/v1/reconcile", "{'positions':[{'account':'SWISS','instrument':'CHF','quantity':5}]}")
                 .isError(400, "which is cash");
@@ -347,7 +349,7 @@ class StatementApiTest {
 
     @Test
     void aFutureThatIsFlatAcrossBooksIsNoBreak() throws Exception {
-        post("accounts", "[{'account':'FLAT','cash':'0'}]");
+        post("accounts", "[{'complete':true,'account':'FLAT','cash':'0'}]");
         post("positions", """
             [{'account':'FLAT','instrument':'ES','quantity':1,'price':'5890'},
              {'account':'FLAT','book':'hedge','instrument':'ES','quantity':-1,'price':'5910'}]""");
@@ -363,7 +365,7 @@ class StatementApiTest {
             [{'instrument':'TARGET','kind':'stock','price':'25'},{'instrument':'BUYER','kind':'stock','price':'50'}]""");
         for (String account : List.of("AGREES", "DIFFERS", "OTHER")) {
             String opened = "'account':'%s','as_of':'2025-03-03T21:00:00Z'".formatted(account);
-            post("accounts", "[{" + opened + "}]");
+            post("accounts", "[{'complete':true," + opened + "}]");
             post(
                     "positions",
                     "[{%s,'instrument':'%s','quantity':100}]"
@@ -389,7 +391,7 @@ class StatementApiTest {
         post(
                 "instruments",
                 "[{'instrument':'FUT','kind':'future','price':'50','multiplier':10,'contract_margin':'10'}]");
-        post("accounts", "[{'account':'TERMS','as_of':'%s'}]".formatted(hoursAgo(100)));
+        post("accounts", "[{'complete':true,'account':'TERMS','as_of':'%s'}]".formatted(hoursAgo(100)));
         post("fills", """
             [{'source':'terms','sequence':1,'account':'TERMS','instrument':'FUT','quantity':10,'price':'50','time':'%s'},
              {'source':'terms','sequence':2,'account':'TERMS','instrument':'FUT','quantity':-10,'price':'55','time':'%1$s'}]""".formatted(hoursAgo(5)));
@@ -405,9 +407,12 @@ class StatementApiTest {
     @Test
     void aTickAfterASplitChangesNoExportedCash() throws Exception {
         post("instruments", "[{'instrument':'THIRDS','kind':'stock','price':'100','feed':'manual'}]");
-        post("accounts", "[{'account':'ROUNDED'}]");
+        post("accounts", "[{'complete':true,'account':'ROUNDED'}]");
         post("positions", "[{'account':'ROUNDED','instrument':'THIRDS','quantity':1000}]");
-        post("splits", "[{'source':'thirds','sequence':1,'instrument':'THIRDS','new_shares':3,'old_shares':2}]");
+        post(
+                "splits",
+                "[{'source':'thirds','sequence':1,'instrument':'THIRDS','new_shares':3,'old_shares':2,'effective':'%s'}]"
+                        .formatted(Instant.now()));
 
         assertThat(get("export/cash").get("cash").toString()).contains("{\"account\":\"ROUNDED\",\"amount\":\"0\"");
     }
@@ -415,7 +420,7 @@ class StatementApiTest {
     @Test
     void positionsWithNoCutOffAreFlaggedByASplitSinceTheAccounts() throws Exception {
         post("instruments", "[{'instrument':'MOVED','kind':'stock','price':'10'}]");
-        post("accounts", "[{'account':'TRANSFER','as_of':'%s'}]".formatted(hoursAgo(100)));
+        post("accounts", "[{'complete':true,'account':'TRANSFER','as_of':'%s'}]".formatted(hoursAgo(100)));
         post("positions", "[{'account':'TRANSFER','instrument':'MOVED','quantity':100}]");
         post(
                 "splits",
@@ -427,7 +432,9 @@ class StatementApiTest {
 
     @Test
     void oneRefusedCutOffLeavesTheOthersUnset() throws Exception {
-        post("accounts", "[{'account':'FIRST'},{'account':'SECOND','cash':'5','as_of':'2025-03-03T21:00:00Z'}]");
+        post(
+                "accounts",
+                "[{'complete':true,'account':'FIRST'},{'account':'SECOND','cash':'5','as_of':'2025-03-03T21:00:00Z'}]");
         long timeNs = Times.toNs(hoursAgo(10));
         try (ShortfallClient client =
                 ShortfallClient.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()))) {
@@ -467,7 +474,7 @@ class StatementApiTest {
              {'instrument':'X-P','kind':'put','price':'1','underlying':'X','strike':'10'}]""");
         Instant opened = hoursAgo(10);
         String account = "'account':'%s','as_of':'%s'".formatted(kind, opened);
-        post("accounts", "[{" + account + "}]");
+        post("accounts", "[{'complete':true," + account + "}]");
         post(
                 "positions",
                 "[{%s,'instrument':'X-C','quantity':9},{%1$s,'instrument':'X-P','quantity':-9}]".formatted(account));
@@ -498,7 +505,7 @@ class StatementApiTest {
 
     @Test
     void racingFillsAndASecondOperatorLeaveExactlyTheStatementAndTheLaterFills() throws Exception {
-        post("accounts", "[{'account':'RACE'}]");
+        post("accounts", "[{'complete':true,'account':'RACE'}]");
         Instant cutOff = Instant.now().minusSeconds(1);
         Statement statement =
                 Statement.withoutBooks().positionsOnly().add(new OpeningPosition("RACE", "", "X", 1_000_000));

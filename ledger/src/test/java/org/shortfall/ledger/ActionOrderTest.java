@@ -31,7 +31,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -571,7 +570,8 @@ class ActionOrderTest {
         assertThat(desk.quantity("C", "X")).isEqualTo(1250);
         assertThat(doubts(desk, "C")).containsExactly(Reason.Cause.DISPUTED_ACTION);
 
-        assertThat(desk.send(Split.inEffect("actions", 1, "X", 5, 4, 50 * SECOND))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.send(Split.inEffect("actions", 1, "X", 5, 4, 50 * SECOND)))
+                .isEqualTo(Outcome.SAVED);
         assertThat(desk.quantity("C", "X")).isEqualTo(1250);
         assertThat(doubts(desk, "C")).isEmpty();
     }

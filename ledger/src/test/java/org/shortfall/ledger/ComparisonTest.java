@@ -1,7 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.CashMovement;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -14,6 +12,7 @@ import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +22,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.OriginalBlock;
 import org.shortfall.ledger.identity.PlainIndex;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;

@@ -40,7 +40,14 @@ final class ContractDesk {
     }
 
     static Split split(long sequence, long newShares, long oldShares, long effectiveS, long sentS) {
-        return new Split("actions", sequence, "X", newShares, oldShares, effectiveS * SECOND, sentS * SECOND + (sentS == effectiveS ? 1 : 0));
+        return new Split(
+                "actions",
+                sequence,
+                "X",
+                newShares,
+                oldShares,
+                effectiveS * SECOND,
+                sentS * SECOND + (sentS == effectiveS ? 1 : 0));
     }
 
     /** An effective time of zero is left unstated. */

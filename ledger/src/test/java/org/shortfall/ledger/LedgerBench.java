@@ -97,7 +97,10 @@ public final class LedgerBench {
             random.ints(100, 0, ACCOUNTS).forEach(n -> holdings.add(new OpeningPosition("A" + n, "", option, -3)));
         }
         time("holdings to split", holdings.size(), () -> applyAndSweep(holdings));
-        time("split, few holders", 1, () -> applyAndSweep(List.of(Split.inEffect("few", round, "S1" + round, 3, 2, 9))));
+        time(
+                "split, few holders",
+                1,
+                () -> applyAndSweep(List.of(Split.inEffect("few", round, "S1" + round, 3, 2, 9))));
         time("split, 50,000 lots", 1, () -> applyAndSweep(List.of(Split.inEffect("many", round, stock, 3, 2, 9))));
         time("first tick after it", 1, () -> applyAndSweep(List.of(new Tick(stock, 33 * ONE, 10))));
         time("200 expiries", 1, () -> applyAndSweep(expiries));

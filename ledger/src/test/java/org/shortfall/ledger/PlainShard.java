@@ -400,7 +400,8 @@ public final class PlainShard {
         return unended.getOrDefault(account, false)
                 ? Stream.of(Reason.of(Reason.Cause.HALF_LOADED)
                         .withInput("its opening")
-                        .withDetail("once all its cash and positions are in, say so: load the last file with --complete"))
+                        .withDetail(
+                                "once all its cash and positions are in, say so: load the last file with --complete"))
                 : Stream.empty();
     }
 

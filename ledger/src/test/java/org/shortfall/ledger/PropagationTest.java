@@ -148,7 +148,8 @@ class PropagationTest {
         assertThat(flagged.margin().reasons()).map(Reason::cause).containsExactly(Reason.Cause.SUSPECT_FILL);
         second.send(new Dismissal("A", flagged.tag().position(), "kim", "a split is missing"));
 
-        assertThat(decide(rate(50), new Split("ops", 1, "X", 4, 1, 99 * SECOND, 99 * SECOND)).outcomes())
+        assertThat(decide(rate(50), new Split("ops", 1, "X", 4, 1, 99 * SECOND, 99 * SECOND))
+                        .outcomes())
                 .containsOnly(Outcome.DUPLICATE);
         carry();
         assertThat(second.quantity("A", "X")).isEqualTo(800);

@@ -81,7 +81,13 @@ public final class RandomJournal {
         int draw = random.nextInt(100);
         if (draw < 20) {
             BigDecimal cash = BigDecimal.valueOf(random.nextInt(-2000, 9000));
-            return new Account(pick(ACCOUNTS), pick(List.of(Method.values())), cash, null, draw < 10);
+            return new Account(
+                    pick(ACCOUNTS),
+                    pick(List.of(Method.values())),
+                    draw < 5 ? BigDecimal.ZERO : cash,
+                    null,
+                    0,
+                    draw < 3);
         } else if (draw < 45) {
             return instrument();
         } else if (draw < 55) {

@@ -1,14 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.protocol.Records;
-import org.shortfall.model.Quantity;
-import org.shortfall.model.Delivery;
-import org.shortfall.model.OpeningPosition;
-import org.shortfall.model.Kind;
-import org.shortfall.model.Instrument;
-import org.shortfall.model.Version;
-import java.util.function.LongFunction;
-import java.time.LocalTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
@@ -19,7 +10,9 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalTime;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,12 +20,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.UnknownTime;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Original;
+import org.shortfall.protocol.Records;
 
 class RestartedNumbersTest {
     enum Seen {
@@ -58,7 +58,10 @@ class RestartedNumbersTest {
     void theSameFiguresOnAnotherDayAreADoubtedDuplicate() {
         assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(DOUBTED);
         assertThat(rig.margin("A").incomplete()).isTrue();
-        assertThat(Identities.isRepeatOf(new Original.Saved(7, MONDAY_NS), 7, new StatedTime(TUESDAY_NS, List.of(), StatedTime.Rule.EXACT)))
+        assertThat(Identities.isRepeatOf(
+                        new Original.Saved(7, MONDAY_NS),
+                        7,
+                        new StatedTime(TUESDAY_NS, List.of(), StatedTime.Rule.EXACT)))
                 .isFalse();
     }
 

@@ -8,6 +8,8 @@ import static org.shortfall.ledger.Rows.terms;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.OpeningPosition;
@@ -36,9 +38,6 @@ class SoundAccountsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A fill that was doubted only because its split had not come stays flagged until it is dismissed",
-            withExceptions = AssertionError.class)
     void aLateSplitEndsTheDoubtOnAFillThatItExplains() {
         desk.tick("X", "100", 1);
         desk.clock(100);
@@ -48,5 +47,21 @@ class SoundAccountsTest {
         desk.tick("X", "10", 99);
 
         assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.SUSPECT_FILL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 40", "1000, 90"})
+    void butNotOnOneFromBeforeItOrAtAnotherPrice(String price, long timeS) {
+        desk.tick("X", "100", 1);
+        desk.clock(100);
+        desk.fill("A", "X", 10, price, timeS);
+        desk.fill("A", "X", 10, "10", 91);
+
+        desk.send(split(1, 10, 1, 50, 100));
+
+        assertThat(desk.rig.margin("A").reasons())
+                .filteredOn(reason -> reason.cause() == Reason.Cause.SUSPECT_FILL)
+                .map(Reason::input)
+                .contains("number 1 of source venue");
     }
 }

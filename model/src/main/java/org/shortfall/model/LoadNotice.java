@@ -6,7 +6,12 @@ package org.shortfall.model;
  * @param startedNs when the load began, the same in both notices. It orders them, and the notices of other loads
  * @param endsOpening the account's whole opening has been sent, in however many loads
  */
-public record LoadNotice(String account, long startedNs, boolean ended, @Added(since = Version.V6, dispensable = true) boolean endsOpening) implements Input.ForAccount {
+public record LoadNotice(
+        String account,
+        long startedNs,
+        boolean ended,
+        @Added(since = Version.V6, dispensable = true) boolean endsOpening)
+        implements Input.ForAccount {
     public LoadNotice {
         Limits.name("account", account);
         Limits.whole("the start of a load", startedNs, 1, Long.MAX_VALUE);

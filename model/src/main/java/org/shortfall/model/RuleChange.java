@@ -29,9 +29,16 @@ public enum RuleChange {
     TIMES_OF_EXPIRY(V6, "An unsettled contract is flagged from its time of expiry, which is needed outside USD."),
 
     // Openings and the times of inputs.
-    REPEATS_HAVE_ONE_TIME(V6, "A numbered repeat flags its account unless it states the time or the date of its original."),
-    ACTIONS_NEED_TIMES(V6, "A split needs its time, and an opening position needs a cut-off if its instrument has had an action."),
-    OPENINGS_ARE_ENDED(V6, "An account that opens with cash, a cut-off or positions is half loaded until an input ends its opening."),
+    CLAIMS_END_WITH_THEIR_TRADES(
+            V6, "What a report states of an undefined instrument is dropped if its trade has been busted or moved."),
+    LATE_SPLITS_CLEAR_FILLS(V6, "A late split ends the doubt on each fill whose price it explains."),
+    REPEATS_HAVE_ONE_TIME(
+            V6, "A numbered repeat flags its account unless it states the time or the date of its original."),
+    ACTIONS_NEED_TIMES(
+            V6, "A split needs its time, and an opening position needs a cut-off if its instrument has had an action."),
+    OPENINGS_ARE_ENDED(
+            V6,
+            "An account that opens with cash, a cut-off or positions is half loaded until an input ends its opening."),
     SUPERSEDED_PRICES(V6, "A price that a later one supersedes is refused, and is no longer called a duplicate."),
 
     // FIX sessions.

@@ -1,20 +1,22 @@
 package org.shortfall.cli.csv;
 
-import org.shortfall.model.CashMovement;
-import org.shortfall.model.Delivery;
-import org.shortfall.model.Fill;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BinaryOperator;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -43,8 +45,8 @@ public final class FileCheck {
     private final Set<String> completed = ConcurrentHashMap.newKeySet();
     private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
 
-    /** One for each account, instrument and claim is enough. */
-    private final Map<List<String>, StatedTerms> statedTerms = new ConcurrentHashMap<>();
+    /** Those that make one claim for one account and instrument are kept together, by their trades. */
+    private final Map<List<String>, NavigableSet<StatedTerms>> statedTerms = new ConcurrentHashMap<>();
 
     private List<Reading> readings = List.of();
 
@@ -115,7 +117,8 @@ public final class FileCheck {
 
     /** Refuses a file that has numbered fills, deliveries or cash with neither a time nor a date. */
     public void requireTimes() {
-        long undated = readings.stream().mapToLong(reading -> reading.undatedRows).sum();
+        long undated =
+                readings.stream().mapToLong(reading -> reading.undatedRows).sum();
         if (undated > 0) {
             throw new InvalidInputException(
                     "%d of its %d rows have no time or date, which tells a new row from an earlier one with its number: add a time or date column, or give --set date=YYYY-MM-DD"
@@ -130,7 +133,17 @@ public final class FileCheck {
 
     /** What to send ahead of the rows that state a kind, a currency, a multiplier or a value for an instrument that is not defined yet. */
     public List<StatedTerms> statedTerms() {
-        return List.copyOf(statedTerms.values());
+        return statedTerms.values().stream().map(NavigableSet::first).toList();
+    }
+
+    /** One claim stands for all that are alike. These must take its place if its own trade turns out to be withdrawn. */
+    public List<StatedTerms> othersLike(StatedTerms claim) {
+        return statedTerms
+                .getOrDefault(
+                        List.of(claim.account(), claim.instrument(), claim.terms()), Collections.emptyNavigableSet())
+                .stream()
+                .filter(other -> !other.equals(claim))
+                .toList();
     }
 
     /** Whether any row gives an account a position or cash to open with. */
@@ -238,10 +251,11 @@ public final class FileCheck {
             row.unknownTime(input).ifPresent(unknownTimes::add);
             for (StatedTerms stated :
                     row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : List.<StatedTerms>of()) {
-                statedTerms.merge(
-                        List.of(stated.account(), stated.instrument(), stated.terms()),
-                        stated,
-                        BinaryOperator.minBy(Comparator.comparing(StatedTerms::id)));
+                statedTerms
+                        .computeIfAbsent(
+                                List.of(stated.account(), stated.instrument(), stated.terms()),
+                                _ -> new ConcurrentSkipListSet<>(Comparator.comparing(StatedTerms::id)))
+                        .add(stated);
             }
             if (input instanceof AccountChange account) {
                 requireAnAccount(account);

@@ -30,6 +30,11 @@ public final class LazyDirectory implements Directory {
         return all().contracts(strike);
     }
 
+    @Override
+    public List<Instrument> options(long strike, List<String> roots) {
+        return all().options(strike, roots);
+    }
+
     private Directory all() {
         Directory known = fetched;
         return known != null ? known : fetch();

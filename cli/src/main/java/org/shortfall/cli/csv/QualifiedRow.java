@@ -31,6 +31,8 @@ import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.OsiNames;
+import org.shortfall.model.naming.Symbols;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
@@ -145,14 +147,22 @@ final class QualifiedRow implements Fields {
 
     @Override
     public String name(String column) {
-        return row.header().describesContracts() && column.equals(INSTRUMENT)
-                ? new ContractColumns(row, directoryOfItsTime()).instrument()
-                : row.name(column);
+        if (!column.equals(INSTRUMENT)) {
+            return row.name(column);
+        } else if (row.header().describesContracts()) {
+            return new ContractColumns(row, directoryOfItsTime()).instrument();
+        }
+        String name = row.name(column);
+        return Symbols.isOsi(name) && OsiNames.areResolvedIn(row.header().layout())
+                ? OsiNames.resolve(name, directoryOfItsTime())
+                : name;
     }
 
     private Directory directoryOfItsTime() {
         String asOf = Qualifier.AS_OF.column();
-        if (has("time") || row.has("time") || row.has(Qualifier.DATE.column())) {
+        if (row.has("fill_time")) {
+            return directory.at(timeNsOrNow("fill_time"));
+        } else if (has("time") || row.has("time") || row.has(Qualifier.DATE.column())) {
             return directory.at(time().timeNs());
         }
         return row.has(asOf)

@@ -170,7 +170,6 @@ class BrokerExportsTest {
             POSITIONS   | instrument=UST; Current Face=4.5
             FILLS       | instrument=UST; Remaining Par Value=0
             CASH        | Value Date=02-Jan-27
-            SPLITS      | new_shares=2; effective=20270101; Ex Date=20270102
             PRICES      | As Of=1/2/2027
             POSITIONS   | instrument=UST; Inflation Index Ratio=1.2
             FILLS       | Trans Code=SELL

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Execution;

@@ -1,6 +1,5 @@
 package org.shortfall.harness.bench;
 
-import org.shortfall.model.LoadNotice;
 import static java.util.function.Predicate.not;
 
 import java.math.BigDecimal;
@@ -32,6 +31,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;

@@ -84,7 +84,8 @@ final class InterfacesBench {
                         .toList())
                 .join();
         client.submitAll(IntStream.range(0, accounts.size())
-                        .mapToObj(i -> Account.complete("A" + i, Method.RULES, BigDecimal.valueOf(i % 3 == 0 ? -70 : 0)))
+                        .mapToObj(
+                                i -> Account.complete("A" + i, Method.RULES, BigDecimal.valueOf(i % 3 == 0 ? -70 : 0)))
                         .toList())
                 .join();
         client.submitAll(accounts.stream()

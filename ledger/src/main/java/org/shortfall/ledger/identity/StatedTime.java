@@ -1,10 +1,10 @@
 package org.shortfall.ledger.identity;
 
-import org.shortfall.protocol.Original;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.legacy.LooseTimes;
 import org.shortfall.model.Times;
+import org.shortfall.protocol.Original;
 
 /**
  * What an input says of when it happened: a time, a date alone, or nothing. Any thread may compare it with its original's.

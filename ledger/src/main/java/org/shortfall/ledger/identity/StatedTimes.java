@@ -1,16 +1,16 @@
 package org.shortfall.ledger.identity;
 
-import org.shortfall.protocol.Original;
-import org.shortfall.model.Instrument;
-import org.shortfall.model.Delivery;
-import org.shortfall.model.CashMovement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.shortfall.model.RuleChange;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.Original;
 
 /**
  * Tells the times that senders have stated from those given to rows that had none. A source whose numbers start again may send the

@@ -23,6 +23,8 @@ public final class OpeningDebits {
             StoredReason.of(Reason.Cause.HALF_LOADED).withDetail(Wording.OPENED_WITH_DEBIT);
 
     /**
+     * What a new account has had so far.
+     *
      * @param dollars each amount at the rate of its own time
      * @param borrowed it opened with a debit. Any foreign debit counts, as such a balance can be opened in no other way
      */
@@ -32,7 +34,9 @@ public final class OpeningDebits {
         }
 
         public void writeTo(ByteWriter out) {
-            out.bytes(dollars.unscaledValue().toByteArray()).signed(dollars.scale()).bool(borrowed);
+            out.bytes(dollars.unscaledValue().toByteArray())
+                    .signed(dollars.scale())
+                    .bool(borrowed);
         }
     }
 

@@ -164,7 +164,11 @@ public final class RecordsApplier {
                 verdict = taken.verdict();
                 acceptance.add(taken.input(), verdict);
             }
-            done.set(i, isKnownByRequest ? verdict.outcome() != Outcome.REFUSED : isUndatedCash && verdict.outcome() == Outcome.SAVED);
+            done.set(
+                    i,
+                    isKnownByRequest
+                            ? verdict.outcome() != Outcome.REFUSED
+                            : isUndatedCash && verdict.outcome() == Outcome.SAVED);
             refused.set(i, isRefusedForGood(input, verdict));
             conclude(i, input, verdict, verdicts);
         }

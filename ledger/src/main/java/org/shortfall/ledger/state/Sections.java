@@ -1,6 +1,5 @@
 package org.shortfall.ledger.state;
 
-import org.shortfall.ledger.backoffice.openings.OpeningStages;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -29,6 +28,7 @@ import org.shortfall.ledger.backoffice.flags.Strays;
 import org.shortfall.ledger.backoffice.openings.Loads;
 import org.shortfall.ledger.backoffice.openings.NewAccounts;
 import org.shortfall.ledger.backoffice.openings.OpeningCash;
+import org.shortfall.ledger.backoffice.openings.OpeningStages;
 import org.shortfall.ledger.backoffice.openings.Openings;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
 import org.shortfall.ledger.backoffice.payouts.BookedDeliveries;

@@ -24,7 +24,7 @@ public final class Symbols {
             Pattern.compile("(?<root>\\S+?) *(?<date>[0-9]{6})(?<right>[CP])(?<strike>[0-9]{8})");
     private static final DateTimeFormatter OSI_DATE = DateTimeFormatter.ofPattern("uuMMdd", Locale.ROOT);
     private static final long OSI_STRIKE_LIMIT = 100_000 * Decimals.ONE;
-    private static final int SHORTEST_OSI = 16;
+    public static final int SHORTEST_OSI = 16;
     private static final int LONGEST_FUTURES_ROOT = 3;
     private static final int LONGEST_OPTIONS_ROOT = 6;
 

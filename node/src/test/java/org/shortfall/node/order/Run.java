@@ -1,6 +1,5 @@
 package org.shortfall.node.order;
 
-import org.shortfall.model.LoadNotice;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Margin;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;

@@ -344,7 +344,8 @@ class ShardRoomTest {
         assertThat(past.apply(records(Instrument.stock("NEW", 1))).get(0)).startsWith("instrument NEW");
         assertThat(past.apply(records(new FillBust("busts", 1, FILL))).get(0)).startsWith("source busts");
         Body twoAccounts = records(
-                Account.complete("B", Method.RULES, BigDecimal.ZERO), Account.complete("C", Method.RULES, BigDecimal.ZERO));
+                Account.complete("B", Method.RULES, BigDecimal.ZERO),
+                Account.complete("C", Method.RULES, BigDecimal.ZERO));
         assertThat(past.apply(twoAccounts)).containsOnlyKeys(1);
         assertThat(past.apply(twoAccounts).get(1)).startsWith("account C");
     }

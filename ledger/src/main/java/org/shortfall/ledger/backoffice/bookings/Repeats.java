@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.shortfall.model.Delivery;
 import java.time.Instant;
 import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.core.Verdict;
@@ -14,6 +13,7 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillCorrection;

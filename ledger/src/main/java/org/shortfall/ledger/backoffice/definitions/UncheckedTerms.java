@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.core.Verdict;
@@ -13,9 +14,13 @@ import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatedTerms;
@@ -25,7 +30,12 @@ import org.shortfall.protocol.NameSpace;
 
 /** Compares what a report stated of an undefined instrument with the definition that lets its fill out of suspense. */
 public record UncheckedTerms(Sections state) {
+    private static final Pattern SEQUENCE = Pattern.compile("[1-9][0-9]{0,17}");
+
     public Verdict take(StatedTerms stated) {
+        if (state.versions.has(RuleChange.CLAIMS_END_WITH_THEIR_TRADES) && isWithdrawn(stated)) {
+            return new Verdict(Outcome.DUPLICATE, StatedTerms.WITHDRAWN);
+        }
         StoredReason reason = StoredReason.of(Reason.Cause.CHANGED_TERMS)
                 .withInput(stated.id())
                 .withDetail(Wording.STATED_TERMS, stated.terms())
@@ -36,6 +46,24 @@ public record UncheckedTerms(Sections state) {
                 Awaited.definedAs(stated.terms(), stated.instrument()));
         compare(stated.instrument());
         return isNew ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+
+    /** Whether the claim is for a repeat of a trade that has since been busted, or corrected to another instrument. */
+    private boolean isWithdrawn(StatedTerms stated) {
+        ExecutionId id = stated.id();
+        if (state.names.sources().id(id.source()) == Names.UNKNOWN
+                || state.names.accounts().id(id.account()) == Names.UNKNOWN) {
+            return false;
+        }
+        Kept kept = state.reports.get(id);
+        // The claim of a numbered fill has that number in place of an ExecID.
+        if (kept == null && SEQUENCE.matcher(id.execId()).matches()) {
+            kept = state.reports.get(new NumberedId(id.source(), Long.parseLong(id.execId())));
+        }
+        return kept instanceof Kept.Root(Trade original, Trade booked, var _)
+                && original.account().equals(id.account())
+                && original.instrument().equals(stated.instrument())
+                && (booked == null || !booked.instrument().equals(stated.instrument()));
     }
 
     /** Follows the placing of an input that waited. */

@@ -2,10 +2,16 @@ package org.shortfall.ledger.backoffice.flags;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.prices.SuspectOptions;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
+import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -153,6 +159,59 @@ public final class SuspectFills {
                 .withInput(input)
                 .withInstrument(state.names.instruments().name(instrument))
                 .withDetail(detail);
+    }
+
+    /**
+     * Follows a late split, since these fills were in its new shares and were judged by a mark in the old. A doubt keeps its fill's
+     * price and not its time, so it stays if the account also traded at that price before the split.
+     */
+    public void judgeAgain(BitSet family, long effectiveNs, List<RecentFills.Trade> inNewShares) {
+        if (inNewShares.isEmpty() || !state.versions.has(RuleChange.LATE_SPLITS_CLEAR_FILLS)) {
+            return;
+        }
+        Map<Priced, Boolean> isExplained = new LinkedHashMap<>();
+        for (RecentFills.Trade fill : inNewShares) {
+            if (state.doubts.onAccounts.has(fill.account())) {
+                boolean suits = !isSuspect(fill.instrument(), fill.price(), fill.timeNs());
+                isExplained.merge(priced(fill), suits, Boolean::logicalAnd);
+            }
+        }
+        if (isExplained.isEmpty()) {
+            return;
+        }
+        state.recentFills.since(0, family).stream()
+                .filter(fill -> fill.timeNs() < effectiveNs)
+                .forEach(fill -> isExplained.remove(priced(fill)));
+        isExplained.keySet().stream()
+                .map(Priced::account)
+                .distinct()
+                .flatMap(account -> List.copyOf(state.doubts.onAccounts.allOf(account)).stream())
+                .filter(doubt -> doubt.stored().cause() == Reason.Cause.SUSPECT_FILL
+                        && doubt.stored().input().wording() != Wording.CARRIED_PRICE
+                        && isExplained.getOrDefault(priced(doubt), false))
+                .forEach(doubt -> state.doubts.end(
+                        doubt.account(),
+                        Reason.Cause.SUSPECT_FILL,
+                        doubt.stored().input()));
+    }
+
+    private record Priced(int account, int instrument, String price) {}
+
+    private static Priced priced(RecentFills.Trade fill) {
+        return new Priced(fill.account(), fill.instrument(), Decimals.format(fill.price()));
+    }
+
+    /** It reads what {@link #raise} has written. */
+    private Priced priced(AccountDoubts.Open doubt) {
+        Phrase detail = doubt.stored().detail();
+        Phrase figures =
+                detail.wording() == Wording.AT_STAKE ? detail.arguments().getLast() : detail;
+        return new Priced(
+                doubt.account(),
+                state.names.instruments().id(doubt.stored().instrument()),
+                figures.arguments().isEmpty()
+                        ? ""
+                        : figures.arguments().getFirst().value());
     }
 
     /** The fill was busted, or is about to be booked again as corrected. */

@@ -4,10 +4,10 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.Map;
 import org.shortfall.ledger.legacy.OpeningDebits;
-import org.shortfall.model.RuleChange;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /** Accounts that have had no position, fill or statement yet, and whose opening can therefore still take another cut-off. */

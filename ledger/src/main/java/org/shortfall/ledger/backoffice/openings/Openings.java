@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.openings;
 
-import org.shortfall.model.Times;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +22,10 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 
 /** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
 public final class Openings {
-    private static final String NEEDS_CUT_OFF =
-            "%s had a split or a dividend at %s, and this position could be from either side of it: give the opening its cut-off, with --as-of or as_of";
-
     private final Sections state;
     private final NameTables names;
     private final Suspense suspense;
@@ -83,8 +80,11 @@ public final class Openings {
                 && cutOffNs(account) == 0
                 && state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
             if (!state.undated.holders.contains(instrument, account)) {
-                return Verdict.refused(NEEDS_CUT_OFF.formatted(
-                        names.instruments().spellings().name(spelling), Times.toInstant(latestActionNs)));
+                return Verdict.refused(
+                        "%s had a split or a dividend at %s, and this position could be from either side of it: give the opening its cut-off, with --as-of or as_of"
+                                .formatted(
+                                        names.instruments().spellings().name(spelling),
+                                        Times.toInstant(latestActionNs)));
             } else if (names.instruments().formerOwners.of(spelling).isEmpty()) {
                 // The holding was opened before the action, so this row can only be that file's again.
                 effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.ledger.identity.StatedTime;
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.math.BigDecimal;
@@ -22,6 +21,7 @@ import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;

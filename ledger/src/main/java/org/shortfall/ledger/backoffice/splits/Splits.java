@@ -14,6 +14,7 @@ import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.backoffice.payouts.Dividends;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -381,6 +382,7 @@ public final class Splits {
         family.stream().forEach(id -> state.arrivals.beforeSplit(id, stock, ratio, split.effectiveNs()));
         List<RecentFills.Trade> early =
                 converter.convert(family, split.effectiveNs(), id -> conversion(id, ratio, split.effectiveNs()));
+        new SuspectFills(state).judgeAgain(family, split.effectiveNs(), early);
         state.undatedFills.afterSplit(early);
         if (family.get(stock)) {
             state.fractions.afterSplit(stock);

@@ -1,4 +1,4 @@
-package org.shortfall.fix.reports;
+package org.shortfall.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,9 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.client.Consistency;
-import org.shortfall.client.Seen;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.ListedDirectory;
@@ -18,7 +15,7 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
 /**
- * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: a message
+ * A copy of the cluster's instruments, for a gateway to read names by. It is never trusted for being recent: a message
  * is read only once the leader has said, since it came, whether anything has changed. Safe on any thread.
  */
 public final class ClusterDirectory {
@@ -58,7 +55,7 @@ public final class ClusterDirectory {
      *
      * @throws CompletionException if the cluster had to be asked, and could not be
      */
-    Directory asOf(long timeNs) {
+    public Directory asOf(long timeNs) {
         Confirmed last = confirmed;
         if (last != null && last.askedNs - timeNs > 0) {
             return last.directory;
@@ -67,6 +64,11 @@ public final class ClusterDirectory {
         Directory directory = checked();
         confirmed = new Confirmed(askedNs, directory);
         return directory;
+    }
+
+    /** The copy as it is, which may lack any change. It never waits. */
+    public Directory lastKnown() {
+        return copy.directory;
     }
 
     private Directory checked() {
