@@ -1,5 +1,12 @@
 package org.shortfall.client;
 
+import org.shortfall.model.Answer;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
@@ -26,6 +33,9 @@ final class ClusterStream implements Dispatcher.Standing {
     private final long updates;
     private final long[] timesNs;
     private final List<ShardStream> shards;
+    /** By shard. Only a subscription with {@link Consistency#SESSION} is kept in order with the client's reads. */
+    private final List<StreamOrder> orders;
+
     private StreamCursor cursor;
     private Token token;
     private long heartbeatNs = System.nanoTime();
@@ -37,6 +47,7 @@ final class ClusterStream implements Dispatcher.Standing {
             StreamCursor from,
             Consistency consistency,
             long updates,
+            Function<String, CompletableFuture<Optional<Answer>>> read,
             StreamListener listener) {
         this.updates = updates;
         timesNs = new long[context.cluster().shardCount()];
@@ -46,6 +57,9 @@ final class ClusterStream implements Dispatcher.Standing {
         this.listener = listener;
         cursor = from;
         token = context.floor(consistency);
+        orders = dispatcher.routers().stream()
+                .map(_ -> new StreamOrder(context, read, this::onCorrected))
+                .toList();
         shards = dispatcher.routers().stream()
                 .map(router -> new ShardStream(this, router))
                 .toList();
@@ -93,25 +107,80 @@ final class ClusterStream implements Dispatcher.Standing {
     }
 
     /** Only a list is sure to be from after the node's check with its leader. A resumed stream begins with older events. */
-    void onList(Listing list) {
+    void onList(Listing list, long agedNs) {
         token = token.confirmed(list.tag().shard());
         advance(list.tag());
-        emit(new StreamEvent.Listed(list.tag(), list.answers(), cursor, token, list.doubtful()));
+        orderOf(list.tag()).reset();
+        List<Answer> accounts = inOrder(list.tag(), list.answers(), agedNs);
+        List<Answer> doubtful = inOrder(list.tag(), list.doubtful(), agedNs);
+        if (!orderOf(list.tag()).isInStep()) {
+            Map<Boolean, List<Answer>> byShortfall = Stream.concat(accounts.stream(), doubtful.stream())
+                    .filter(answer -> answer.margin().inShortfall() || answer.margin().incomplete())
+                    .collect(Collectors.partitioningBy(answer -> answer.margin().inShortfall()));
+            accounts = byShortfall.getOrDefault(true, List.of());
+            doubtful = byShortfall.getOrDefault(false, List.of());
+        }
+        var _ = cover(list.tag(), List.of(accounts, doubtful));
+        emit(new StreamEvent.Listed(list.tag(), accounts, resumeCursor(), token, doubtful));
     }
 
-    void onChanges(Listing changes) {
-        advance(changes.tag());
-        emit(new StreamEvent.Changed(changes.tag(), changes.answers(), cursor, token, changes.doubtful()));
+    void onChanges(Listing changes, long agedNs) {
+        Tag tag = changes.tag();
+        advance(tag);
+        emitChanged(tag, inOrder(tag, changes.answers(), agedNs), inOrder(tag, changes.doubtful(), agedNs), List.of());
     }
 
-    void onUpdates(Listing updated) {
-        advance(updated.tag());
-        emit(new StreamEvent.Changed(updated.tag(), List.of(), cursor, token, List.of(), updated.answers()));
+    void onUpdates(Listing updated, long agedNs) {
+        Tag tag = updated.tag();
+        advance(tag);
+        emitChanged(
+                tag,
+                List.of(),
+                List.of(),
+                consistency.isSession() ? orderOf(tag).updatesInOrder(updated.answers(), agedNs) : updated.answers());
+    }
+
+    private void onCorrected(Answer before, Answer now) {
+        boolean hasCrossed = before.margin().inShortfall() != now.margin().inShortfall();
+        emitChanged(now.tag(), hasCrossed ? List.of(now) : List.of(), hasCrossed ? List.of() : List.of(now), List.of());
+    }
+
+    private void emitChanged(Tag tag, List<Answer> crossed, List<Answer> flagged, List<Answer> updated) {
+        Tag newest = cover(tag, List.of(crossed, flagged, updated));
+        emit(new StreamEvent.Changed(newest, crossed, resumeCursor(), token, flagged, updated));
+    }
+
+    private List<Answer> inOrder(Tag tag, List<Answer> answers, long agedNs) {
+        return consistency.isSession() ? orderOf(tag).inOrder(answers, agedNs) : answers;
+    }
+
+    private StreamOrder orderOf(Tag tag) {
+        return orders.get(tag.shard() - 1);
+    }
+
+    /** Extends the token to answers that are later than their event, and returns the newest tag. */
+    private Tag cover(Tag event, List<List<Answer>> answers) {
+        Tag newest = answers.stream()
+                .flatMap(List::stream)
+                .map(Answer::tag)
+                .reduce(event, (one, other) -> other.position() > one.position() ? other : one);
+        token = token.including(newest);
+        return newest;
+    }
+
+    /** Another subscription would not know which accounts this one has yet to correct, so it starts from their shards' lists. */
+    private StreamCursor resumeCursor() {
+        StreamCursor resume = cursor;
+        for (int shard = 1; shard <= orders.size(); shard++) {
+            resume = orders.get(shard - 1).isInStep() ? resume : resume.beforeList(shard);
+        }
+        return resume;
     }
 
     /** Passing a heartbeat on as soon as every shard has given one keeps its age low. */
     void onHeartbeat(Tag tag) {
         advance(tag);
+        orderOf(tag).onProgress(tag);
         if (shards.stream().allMatch(shard -> shard.heardSince(heartbeatNs))) {
             sendHeartbeat();
         }
@@ -119,11 +188,12 @@ final class ClusterStream implements Dispatcher.Standing {
 
     void onGap(int shard, String reason) {
         cursor = cursor.beforeList(shard);
-        emit(new StreamEvent.Gap(shard, reason, cursor, token));
+        orders.get(shard - 1).reset();
+        emit(new StreamEvent.Gap(shard, reason, resumeCursor(), token));
     }
 
     void end(ShortfallException cause) {
-        emit(new StreamEvent.Ended(cause, cursor, token));
+        emit(new StreamEvent.Ended(cause, resumeCursor(), token));
         stop();
     }
 
@@ -145,7 +215,7 @@ final class ClusterStream implements Dispatcher.Standing {
         emit(new StreamEvent.Heartbeat(
                 ageMs,
                 !reasons.isEmpty(),
-                cursor,
+                resumeCursor(),
                 token,
                 reasons,
                 Arrays.stream(timesNs).min().orElseThrow()));

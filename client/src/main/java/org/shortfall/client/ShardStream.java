@@ -82,19 +82,19 @@ final class ShardStream {
         }
     }
 
-    private void onEvent(Response.Event event, Listing listing) {
+    private void onEvent(Response.Event event, Listing listing, long agedNs) {
         OptionalLong lastEpoch = whole.cursor().lastEpoch(router.shard());
         if (event == Response.Event.LIST) {
-            whole.onList(listing);
+            whole.onList(listing, agedNs);
         } else if (event == Response.Event.HEARTBEAT && lastEpoch.isPresent()) {
             heardAgeMs = listing.priceAgeMs();
             heardReasons = listing.reasons();
             heardNs = System.nanoTime();
             whole.onHeartbeat(listing.tag());
         } else if (event == Response.Event.CHANGES && listing.tag().epoch() > lastEpoch.orElse(Long.MAX_VALUE)) {
-            passOn(listing, whole::onChanges);
+            passOn(listing, changes -> whole.onChanges(changes, agedNs));
         } else if (event == Response.Event.UPDATES && listing.tag().epoch() >= lastEpoch.orElse(Long.MAX_VALUE)) {
-            passOn(listing, whole::onUpdates);
+            passOn(listing, updates -> whole.onUpdates(updates, agedNs));
         }
     }
 
@@ -130,8 +130,9 @@ final class ShardStream {
         @Override
         void onResponse(NodeLink from, Response response) {
             if (response instanceof Response.Streamed streamed) {
-                long transitNs = from.health().sinceNs(streamed.agedAtNs(), System.nanoTime());
-                onEvent(streamed.event(), streamed.listing().agedBy(toMs(transitNs)));
+                long nowNs = System.nanoTime();
+                long transitNs = from.health().sinceNs(streamed.agedAtNs(), nowNs);
+                onEvent(streamed.event(), streamed.listing().agedBy(toMs(transitNs)), nowNs);
             } else {
                 leg = null;
                 onGap(((Response.StreamGap) response).reason());

@@ -23,8 +23,10 @@ public sealed interface StreamEvent {
             implements StreamEvent {}
 
     /**
-     * The accounts that entered or left shortfall at one epoch. Each one's margin says which.
+     * The accounts that entered or left shortfall at one epoch. Each one's margin says which. In a session, an answer that a read has
+     * overtaken gives way to that read's.
      *
+     * @param tag that epoch's, or the newest of such later answers'
      * @param flagged the other accounts that became or ceased to be incomplete
      * @param updated accounts still in shortfall whose shortfall has changed, if the subscriber asked. They come in events of their own
      */

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException.Reason;
@@ -126,9 +125,6 @@ class StreamTest extends WithCluster {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A read can overtake an event that is on its way, and the stream leaves none out",
-            withExceptions = AssertionError.class)
     void anEventIsNoOlderThanARead() throws Exception {
         ShortfallClient client = cluster.pinned();
         client.subscribe(events::add);
@@ -143,6 +139,45 @@ class StreamTest extends WithCluster {
         sink.onChanges(crossed, List.of(FakeShard.answer(first, -1, crossed)), List.of(), System.nanoTime());
 
         assertThat(next(StreamEvent.Changed.class).tag().position()).isGreaterThanOrEqualTo(read.position());
+    }
+
+    @Test
+    void aListGivesTheLaterAnswerOfAnAccountThatWasReadMeanwhile() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(events::add);
+        var sink = cluster.node("a1").followers.take().sink();
+        client.submit(FakeCluster.fill(1, first, -5)).join();
+        Tag read = client.read(first).join().orElseThrow().tag();
+        Tag listed = new Tag(1, 0, 0);
+
+        sink.onList(listed, List.of(FakeShard.answer(first, -1, listed)), List.of(), System.nanoTime());
+
+        assertThat(next(StreamEvent.Listed.class).accounts()).map(Answer::tag).containsExactly(read);
+    }
+
+    /** The node saw the account short at both epochs, so it sends no second event. */
+    @Test
+    void aShortfallThatALaterReadHidIsReportedWhenItReturns() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(events::add);
+        var sink = cluster.node("a1").followers.take().sink();
+        sink.onList(new Tag(1, 0, 0), List.of(), List.of(), System.nanoTime());
+        next(StreamEvent.Listed.class);
+        client.submit(FakeCluster.fill(1, first, -1)).join();
+        Tag crossed = new Tag(1, cluster.shard(1).tag().position(), 1);
+        client.submit(FakeCluster.fill(2, first, 2)).join();
+        client.read(first).join();
+        sink.onChanges(crossed, List.of(FakeShard.answer(first, -1, crossed)), List.of(), System.nanoTime());
+        StreamEvent.Changed hidden = next(StreamEvent.Changed.class);
+        assertThat(hidden.accounts()).singleElement().matches(answer -> !answer.margin().inShortfall());
+        assertThat(hidden.cursor()).isEqualTo(StreamCursor.start(client.cluster()));
+
+        cluster.pinned().submit(FakeCluster.fill(3, first, -5)).join();
+        sink.onHeartbeat(new Tag(1, cluster.shard(1).tag().position(), 2), 1, List.of(), System.nanoTime());
+
+        StreamEvent.Changed returned = next(StreamEvent.Changed.class);
+        assertThat(returned.accounts()).singleElement().matches(answer -> answer.margin().inShortfall());
+        assertThat(returned.cursor()).isNotEqualTo(hidden.cursor());
     }
 
     private StreamCursor cursorAtEpoch(ShortfallClient client, long epoch) throws InterruptedException {
