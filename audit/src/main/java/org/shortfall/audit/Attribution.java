@@ -1,5 +1,7 @@
 package org.shortfall.audit;
 
+import org.shortfall.model.Version;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,7 +77,10 @@ final class Attribution {
                 Change.between(afterPrices, afterTerms),
                 Change.between(afterTerms, afterCash),
                 Change.between(afterCash, after),
-                closingParts.since(openingParts, bookings));
+                closingParts.since(openingParts, bookings),
+                // Until version 6 is in effect, a node of an earlier release may get the reply, and could not read the names.
+                Stream.concat(openingParts.overriddenMarks(), closingParts.overriddenMarks())
+                        .filter(_ -> market.version().has(Version.V6)));
     }
 
     private static Margin margin(Holdings holdings, Market market) {

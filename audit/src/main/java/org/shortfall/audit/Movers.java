@@ -31,6 +31,7 @@ final class Movers {
     private final InstrumentNames names;
     private final Market market;
     private final Breakdown breakdown;
+    private final List<String> overriddenMarks;
     private final Map<String, Part> parts = new HashMap<>();
 
     /** What each part's name meant, unless it is a group's. */
@@ -53,6 +54,24 @@ final class Movers {
         breakdown.scans().forEach(each -> charge(name(each.riskClass()), each.charge(), each.currency()));
         breakdown.groups().forEach(each -> charge(each.group(), each.charge(), each.currency()));
         foreign().forEach(each -> charge(name(each.currency()), each.addOnUsd(), Terms.USD));
+        overriddenMarks = marksInUse()
+                .filter(instrument -> market.listing(instrument).overridden())
+                .map(names::name)
+                .toList();
+    }
+
+    Stream<String> overriddenMarks() {
+        return overriddenMarks.stream();
+    }
+
+    private Stream<Integer> marksInUse() {
+        Stream<Integer> ofPositions = breakdown.positions().stream().flatMap(position -> {
+            Terms terms = market.listing(position.instrument()).terms();
+            return terms.kind().isOption()
+                    ? Stream.of(position.instrument(), terms.underlying())
+                    : Stream.of(position.instrument());
+        });
+        return Stream.concat(ofPositions, foreign().map(Breakdown.Currency::currency));
     }
 
     Margin margin() {

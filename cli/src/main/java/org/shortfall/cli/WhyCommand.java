@@ -42,7 +42,7 @@ final class WhyCommand extends Subcommand {
         }
         TextTable table = new TextTable().add(account, "EQUITY", "REQUIREMENT", "EXCESS");
         add(table, movement.from().position(), movement.before());
-        add(table, "  Prices", movement.prices());
+        add(table, movement.isOverridden() ? "  Prices and overrides" : "  Prices", movement.prices());
         add(table, "  Terms", movement.terms());
         add(table, "  Cash", movement.cash());
         add(table, "  Trades", movement.trades());
@@ -50,6 +50,10 @@ final class WhyCommand extends Subcommand {
         table.print(out());
         printMovers(movement.instruments());
         out().println(AnswerText.span(movement.from(), movement.to()));
+        if (movement.isOverridden()) {
+            String marks = movement.namedOverrides().isEmpty() ? "a mark" : String.join(", ", movement.namedOverrides());
+            out().println("PRICE OVERRIDDEN: an operator's price stands for " + TextTable.printable(marks) + " at the start or the end, so the move is not all the market's.");
+        }
         AnswerText.printReasons(movement.after().reasons(), out());
         ReadOptions.printIfBehind(seen, out());
     }
@@ -81,7 +85,7 @@ final class WhyCommand extends Subcommand {
     }
 
     private static void add(TextTable table, long position, Margin margin) {
-        String label = "At " + position + (margin.incomplete() ? " (INCOMPLETE)" : "");
+        String label = "At " + position + (margin.incomplete() ? " (INCOMPLETE)" : "") + (margin.overridden() ? " (OVERRIDDEN)" : "");
         table.add(label, margin.equity(), margin.requirement(), margin.excess());
     }
 

@@ -105,9 +105,12 @@ class ExampleIT {
         cluster.load("instruments", "instrument,kind,price,long_rate\nEUR,fx,1.1,0.05");
         assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
 
+        Object beforeOverride = cluster.json("get", "OIL").get("position");
         cluster.output("override", "EUR", "1.2", "--reason", "bad fix", "--operator", "ann");
         assertThat(figures("OIL")).isEqualTo("16000.00 1800.00");
         assertThat(cluster.output("get", "OIL")).contains("OVERRIDDEN");
+        assertThat(cluster.output("why", "OIL", "--from", beforeOverride))
+                .contains("Prices and overrides", "an operator's price stands for EUR");
         assertThat(cluster.output("what-if", "LONG")).doesNotContain("OVERRIDDEN");
         assertThat(cluster.output("what-if", "LONG", "--fill", "EUR=100")).contains("OVERRIDDEN");
         assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -20");

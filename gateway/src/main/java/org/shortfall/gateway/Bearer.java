@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import java.util.concurrent.TimeUnit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,18 +12,21 @@ import org.shortfall.model.Role;
 
 /** The API token that one request showed. It can be revoked at any moment, so a stream asks again and again. */
 final class Bearer {
+    /** A leader that can be reached answers well within this. */
+    private static final long LEADER_WAIT_MS = 2000;
+
     private final String apiToken;
     private final Role needed;
-    private final boolean showsOnlyTheNode;
+    private final boolean showsOnlyNodes;
     private final Supplier<Grant> grant;
     private final Revocations revocations;
     private volatile Holder holder = Holder.UNBOUND;
     private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
 
-    Bearer(String apiToken, Role needed, boolean showsOnlyTheNode, Access access, Revocations revocations) {
+    Bearer(String apiToken, Role needed, boolean showsOnlyNodes, Access access, Revocations revocations) {
         this.apiToken = apiToken;
         this.needed = needed;
-        this.showsOnlyTheNode = showsOnlyTheNode;
+        this.showsOnlyNodes = showsOnlyNodes;
         this.revocations = revocations;
         grant = access.grantOf(apiToken);
     }
@@ -59,12 +63,21 @@ final class Bearer {
     }
 
     private CompletableFuture<?> askShards() {
-        // A node that is cut off must go on saying so in its metrics.
-        boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyTheNode;
-        return revocations.isCleared(apiToken, needed != Role.READ || hasLapsed).thenAccept(isCleared -> {
+        // A node that is cut off must go on saying so in its metrics and its status.
+        boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyNodes;
+        CompletableFuture<Boolean> cleared = revocations.isCleared(apiToken, needed != Role.READ || hasLapsed);
+        return (hasLapsed && needed == Role.READ ? orLapsed(cleared) : cleared).thenAccept(isCleared -> {
             if (!isCleared) {
                 throw HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal()));
             }
+        });
+    }
+
+    private static CompletableFuture<Boolean> orLapsed(CompletableFuture<Boolean> cleared) {
+        return cleared.orTimeout(LEADER_WAIT_MS, TimeUnit.MILLISECONDS).exceptionally(_ -> {
+            throw HttpFailure.busy(
+                    "this node has reached no leader for over %d s, so the API token may have been revoked; use another site, or admin.token here"
+                            .formatted(TimeUnit.MILLISECONDS.toSeconds(Grant.TRUSTED_FOR_MS)));
         });
     }
 }

@@ -14,6 +14,7 @@ import org.shortfall.protocol.service.Query;
 /** The calls for operators, load balancers and Prometheus. */
 record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics, Supplier<List<FixHealth>> fix) {
     static final String METRICS = "/metrics";
+    static final String STATUS = "/v1/status";
 
     List<HttpRoute> routes() {
         return List.of(
@@ -23,7 +24,7 @@ record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics,
                 HttpRoute.open("/readyz/fix", _ -> CompletableFuture.completedFuture(fixReadiness())),
                 HttpRoute.get(METRICS, _ -> ownStatus().thenApply(metrics::scrape)),
                 HttpRoute.get(
-                        "/v1/status",
+                        STATUS,
                         _ -> client.status()
                                 .thenApply(reports -> HttpReply.ok(JsonViews.status(client.cluster(), reports)))));
     }

@@ -35,8 +35,8 @@ record Router(
         List<String> path = HttpRoute.split(uri.rawPath());
         HttpRoute route = find(head, path);
         Role needed = route.role();
-        boolean isMetrics = route.path().equals(OperationsEndpoints.METRICS);
-        Bearer bearer = needed == null ? null : new Bearer(bearerToken(head), needed, isMetrics, access, revocations);
+        boolean showsOnlyNodes = route.path().equals(OperationsEndpoints.METRICS) || route.path().equals(OperationsEndpoints.STATUS);
+        Bearer bearer = needed == null ? null : new Bearer(bearerToken(head), needed, showsOnlyNodes, access, revocations);
         HttpCall call = new HttpCall(
                 route,
                 caller,

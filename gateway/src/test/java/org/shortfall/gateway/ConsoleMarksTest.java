@@ -1,5 +1,6 @@
 package org.shortfall.gateway;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -76,7 +77,8 @@ class ConsoleMarksTest {
     @Test
     @Order(2)
     void anOverrideThatEmptiesTheListIsShownThereAndInTheTotalsUntilItIsReleased() throws Exception {
-        open("");
+        open("&account=short-1");
+        String before = cluster.read("/v1/accounts/short-1").get("position").asText();
         save("overrides", "{'instrument':'ELM','price':'140','operator':'kim','reason':'a test'}");
         try {
             browser.seesPart("#shortfalls-title", "0 in shortfall");
@@ -85,6 +87,10 @@ class ConsoleMarksTest {
             tab("exposure");
             browser.submit("#exposure [name=instrument]", "ELM");
             browser.sees("#exposure .about .overridden", "OVERRIDDEN");
+            tab("why");
+            browser.submit("#why [name=from]", before);
+            browser.sees("#why .about .overridden", "OVERRIDDEN");
+            browser.seesPart("#why .prose", "An operator's price stands for ELM");
         } finally {
             save("releases", "{'instrument':'ELM','operator':'kim','reason':'done'}");
         }
@@ -275,8 +281,13 @@ class ConsoleMarksTest {
         save("marks", "{'instrument':'ASH','price':'1000'}");
         save("overrides", "{'instrument':'OAK','price':'99','operator':'kim','reason':'a test'}");
         save("positions", "{'account':'%s','instrument':'OAK','quantity':1}".formatted(longer));
+        save("unbooked-reports", "{'source':'drop','exec_id':'lone','account':'%s','cause':'unread'}".formatted(silent));
         stop("b2", "c2");
         open("");
+        browser.find("#more-doubts").click();
+        browser.await("#doubts .link", doubts -> doubts.anyMatch(doubt -> doubt.contains("unread")));
+        Object doubtInShardTwo = browser.driver.executeScript(
+                "return [...document.querySelectorAll('#doubts .link')].find((it) => it.innerText.includes('unread')).dataset.key");
         browser.sees("#health", "STALE: SHARD 2 DOWN");
         String partial = "Partial: shard 2 is out of touch";
 
@@ -289,6 +300,10 @@ class ConsoleMarksTest {
         browser.seesPart("#stress .about", partial);
 
         stop("a2");
+        browser.driver.executeScript("""
+                document.getElementById("doubt").elements.key.value = arguments[0];""", doubtInShardTwo);
+        tab("doubt");
+        browser.seesPart("#doubt .result", "That doubt may still be open");
         browser.type(SEARCH, silent);
         browser.seesPart("#found-count", "every account of shard 2 is left out");
         browser.find(SEARCH).sendKeys(Keys.ENTER);
@@ -297,6 +312,35 @@ class ConsoleMarksTest {
         browser.submit(SEARCH, longer);
         browser.await(
                 "#account-reasons li", lines -> lines.anyMatch(line -> line.contains("OAK is overridden at 99.00")));
+    }
+
+    @Test
+    @Order(10)
+    void aNodeThatHasLongBeenAloneKeepsItsLastRepliesAndSaysWhyItRefusesTheToken(@TempDir Path folder) throws Exception {
+        try (HttpCluster own = new HttpCluster(folder, 1, false)) {
+            own.save("/v1/accounts", "[{'account':'debtor','cash':'-5'}]");
+            own.save("/v1/unbooked-reports", "[{'source':'drop','exec_id':'e','account':'debtor','cause':'unread'}]");
+            String secret = own.save("/v1/tokens", "{'name':'desk','roles':['read']}").get("secret").asText();
+            String url = own.folder.config().url(own.folder.config().node("a1")) + "/#token=" + secret;
+            browser.open(url);
+            browser.find("#doubts button").click();
+            browser.seesPart("#doubt .result", "debtor");
+            List.of("b1", "c1").forEach(own::stopNode);
+
+            browser.seesPart("#doubt .error", "the API token may have been revoked");
+            browser.seesPart("#doubt .result", "debtor");
+            browser.seesPart("#doubt .about .stale", "STALE");
+            browser.seesPart("#node-trouble", "b1, c1");
+            browser.seesPart("#health-reason", "the API token may have been revoked");
+            tab("list");
+            browser.sees("#list-rows .name", "debtor");
+
+            browser.open(url);
+            browser.seesPart("#list-empty", "The accounts in shortfall are not known");
+            browser.seesPart("#health-reason", "the API token may have been revoked");
+            browser.seesPart("#node-trouble", "b1, c1");
+            browser.driver.get("about:blank");
+        }
     }
 
     private static void open(String fragment) {

@@ -89,6 +89,14 @@ class ScopeTest {
     }
 
     @Test
+    void aScopeThatTheTokensRolesIgnoreIsRefused() throws Exception {
+        cluster.post("a1", "/v1/tokens", "{'name':'idle','roles':['read'],'sources':['a']}")
+                .isError(400, "sources limit only the role fills");
+        cluster.post("a1", "/v1/tokens", "{'name':'idle','roles':['fills'],'sources':['a'],'feeds':['b']}")
+                .isError(400, "feeds limit only the role prices");
+    }
+
+    @Test
     void aTokenThatMayNotReadGetsTermsOnlyByName() throws Exception {
         try (ShortfallClient client = open(issue("{'name':'blind','roles':['fills'],'sources':['blind']}"))) {
             assertThatThrownBy(client.query(1, new Query.Instruments(), Consistency.CONFIRMED)::join)

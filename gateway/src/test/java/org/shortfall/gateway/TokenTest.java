@@ -170,14 +170,15 @@ class TokenTest {
     }
 
     @Test
-    void aNodeThatHasLongBeenCutOffShowsIssuedTokensOnlyItsMetrics() throws Exception {
+    void aNodeThatHasLongBeenCutOffShowsIssuedTokensOnlyItsMetricsAndStatus() throws Exception {
         try (HttpCluster own = new HttpCluster(folder.resolve("long cut off"), 1, false)) {
             String secret = issue(own, "desk", "read");
             ClientOptions options = ClientOptions.of(own.folder, "a", secret);
             List.of("b1", "c1").forEach(own::stopNode);
             own.send(own.request("a1", READ + "?stale=ok", secret)).ok();
             Thread.sleep(Duration.ofSeconds(21));
-            own.send(own.request("a1", READ + "?stale=ok", secret)).isError(503, "");
+            own.send(own.request("a1", READ + "?stale=ok", secret)).isError(503, "the API token may have been revoked");
+            own.send(own.request("a1", "/v1/status", secret)).ok();
             try (ShortfallClient client = ShortfallClient.open(options.withTimeout(Duration.ofSeconds(2)))) {
                 assertThatThrownBy(client.read("A", Consistency.STALE_OK)::join)
                         .hasCauseInstanceOf(ShortfallException.class);

@@ -1,5 +1,6 @@
 package org.shortfall.model;
 
+import java.util.Objects;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param trades fills and opening positions, with all that they gained or lost up to the later tag
  * @param instruments the same change split another way: those that moved the excess most
  * @param other what they leave, such as deposits, dividends and a house multiplier
+ * @param overriddenMarks the instruments at which an operator's price stood in at either end, whose effect is part of {@code prices}. Null if
+ *     there are none, or if the span ends before version 6
  */
 public record Movement(
         String account,
@@ -30,7 +33,8 @@ public record Movement(
         Change cash,
         Change trades,
         List<Mover> instruments,
-        Change other) {
+        Change other,
+        @Added(since = Version.V6) @Nullable List<String> overriddenMarks) {
     private static final int MOST_MOVERS = 100;
 
     /** Keeps the largest of the movers. */
@@ -44,7 +48,8 @@ public record Movement(
             Change terms,
             Change cash,
             Change trades,
-            List<Mover> movers) {
+            List<Mover> movers,
+            Stream<String> overriddenMarks) {
         this(
                 account,
                 from,
@@ -56,7 +61,22 @@ public record Movement(
                 cash,
                 trades,
                 largest(movers),
-                largest(movers).stream().reduce(Change.between(before, after), Change::without, Change::plus));
+                largest(movers).stream().reduce(Change.between(before, after), Change::without, Change::plus),
+                sortedOrNull(overriddenMarks));
+    }
+
+    /** Whether an operator's price stood in for a mark at either end. */
+    public boolean isOverridden() {
+        return before.overridden() || after.overridden() || overriddenMarks != null;
+    }
+
+    public List<String> namedOverrides() {
+        return Objects.requireNonNullElse(overriddenMarks, List.of());
+    }
+
+    private static @Nullable List<String> sortedOrNull(Stream<String> names) {
+        List<String> sorted = names.distinct().sorted().toList();
+        return sorted.isEmpty() ? null : sorted;
     }
 
     private static List<Mover> largest(List<Mover> movers) {
@@ -85,7 +105,8 @@ public record Movement(
                 terms.plus(next.terms),
                 cash.plus(next.cash),
                 trades.plus(next.trades),
-                List.copyOf(movers.values()));
+                List.copyOf(movers.values()),
+ Stream.concat(namedOverrides().stream(), next.namedOverrides().stream()));
     }
 
     /**

@@ -31,7 +31,22 @@ public record Scope(List<String> sources, List<String> feeds) {
             throw unnamed(Role.FILLS, "sources");
         } else if (roles.contains(Role.PRICES) && feeds.isEmpty()) {
             throw unnamed(Role.PRICES, "feeds");
+        } else if (!roles.contains(Role.FILLS) && !sources.isEmpty()) {
+            throw ignored(Role.FILLS, "sources");
+        } else if (!roles.contains(Role.PRICES) && !feeds.isEmpty()) {
+            throw ignored(Role.PRICES, "feeds");
         }
+    }
+
+    /** Leaves out the names that limit none of these roles, which release 0.5.0 accepted. */
+    public Scope inEffectFor(Set<Role> roles) {
+        return new Scope(roles.contains(Role.FILLS) ? sources : List.of(), roles.contains(Role.PRICES) ? feeds : List.of());
+    }
+
+    private static InvalidInputException ignored(Role role, String what) {
+        return new InvalidInputException(
+                "%2$s limit only the role %1$s, which this token lacks: leave out --%2$s, or the field '%2$s'. The role read always sees every account"
+                        .formatted(role.label(), what));
     }
 
     private static InvalidInputException unnamed(Role role, String what) {

@@ -26,13 +26,7 @@ export async function askDoubt(api, { key, rows }, limit) {
   const { doubts, tags } = list;
   const doubt = key ? doubts.find((each) => keyOf(each) === key) : doubts[0];
   const flags = { stale: list.stale, reasons: list.reasons };
-  if (!doubt) {
-    const ended =
-      list.total > doubts.length
-        ? `That doubt has ended, or is not among the ${limit} largest.`
-        : "That doubt has ended.";
-    return { summary: (key ? ended : "No doubt is open.") + gaps(list), flags, ofPresent: true };
-  }
+  if (!doubt) return { summary: describeAbsence(key, list, limit) + gaps(list), flags, ofPresent: true };
   const partial = isPartial(doubt, list) && doubt.reason !== "shard_silent";
   const { holders, holder_count: count, short_if_trusted: short = [], short_if_trusted_count: shortCount } = doubt;
   const cell = (account) => accountCell({ account, reasons: [] });
@@ -61,4 +55,13 @@ export async function askDoubt(api, { key, rows }, limit) {
       { words: [`Flagged: ${some(holders, count)}`], figures: [], rows: holders.map((account) => [cell(account)]) },
     ],
   };
+}
+
+/** Only a list that has the present doubts of every shard can show that one has ended. */
+function describeAbsence(key, list, limit) {
+  if (gaps(list) !== "") return key ? "That doubt may still be open." : "A doubt may be open.";
+  if (!key) return "No doubt is open.";
+  return list.total > list.doubts.length
+    ? `That doubt has ended, or is not among the ${limit} largest.`
+    : "That doubt has ended.";
 }

@@ -65,7 +65,7 @@ export class ListPanel {
     setText(byId("list-gaps"), gaps);
     setText(byId("list-doubts"), doubtfulCount > 0 ? DOUBTS_HIDE : "");
     setText(byId("list-overrides"), describeOverrides(overridden));
-    setText(byId("list-empty"), this.#entries.length > 0 ? "" : this.#whyEmpty(connected && !gaps));
+    setText(byId("list-empty"), this.#entries.length > 0 ? "" : this.#whyEmpty(state, gaps));
     setText(byId("list-order"), this.#rankProblem || this.#describeOrder(held));
   }
 
@@ -78,8 +78,9 @@ export class ListPanel {
     this.#sort();
   }
 
-  #whyEmpty(connected) {
-    if (!connected || !this.#watchlist.rankedAt) return "Waiting for the node.";
+  #whyEmpty(state, gaps) {
+    if (state === "lost") return "The accounts in shortfall are not known. The bar above says why.";
+    if (gaps || !this.#watchlist.rankedAt) return "Waiting for the node.";
     return this.#search.text ? "No account in shortfall matches." : "No account is in shortfall.";
   }
 

@@ -1554,6 +1554,8 @@ components:
         trades: {$ref: "#/components/schemas/Change"}
         instruments: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Mover"}}
         other: {$ref: "#/components/schemas/Change"}
+        overridden: {type: boolean, description: An operator's price stood in for a mark at either end. Its effect is part of `prices`}
+        overridden_marks: {type: array, items: {$ref: "#/components/schemas/Name"}}
         time: {$ref: "#/components/schemas/Time"}
         token: {type: string}
     Mover:

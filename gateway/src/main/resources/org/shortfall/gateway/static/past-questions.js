@@ -32,11 +32,16 @@ export async function askWhy(api, account, fields) {
   const figures = ({ equity, requirement }) => [equity, requirement, sum([equity, negated(requirement)])];
   const level = (label, margin) => [label, ...figures(margin).map(money)].map((text) => ({ text, look: "strong" }));
   const change = (label, part) => [label, ...figures(part).map(signedMoney)];
-  const causes = Object.entries(CAUSES).map(([cause, label]) => change(label, movement[cause]));
+  const labels = movement.overridden ? { ...CAUSES, prices: "Prices and overrides" } : CAUSES;
+  const causes = Object.entries(labels).map(([cause, label]) => change(label, movement[cause]));
   const instruments = movement.instruments.map((part) => change(describeInstrument(part), part));
   const table = (heading, rows) => ({ words: [heading], figures: ["Equity", "Requirement", "Excess"], rows });
   const other = figures(movement.other).some((figure) => toCents(figure) !== 0n);
+  const marks = movement.overridden_marks?.join(", ") || "a mark";
   return {
+    paragraphs: movement.overridden
+      ? [`An operator's price stands for ${marks} at the start or the end, so the move is not all the market's.`]
+      : [],
     tables: [
       table("By cause", [level("Before", movement.before), ...causes, level("After", movement.after)]),
       table("By instrument", [...instruments, ...(other ? [change("Everything else", movement.other)] : [])]),
@@ -45,6 +50,7 @@ export async function askWhy(api, account, fields) {
       stale: movement.stale,
       reasons: movement.reasons,
       incomplete: movement.before.incomplete || movement.after.incomplete,
+      overridden: movement.overridden,
     },
     note: describeSpan(movement),
   };

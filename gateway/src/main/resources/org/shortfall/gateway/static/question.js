@@ -43,13 +43,15 @@ export class Question {
   async #read() {
     const { signal } = this.#asking;
     const askedAt = now();
-    const result = await this.#ask(signal).catch((error) => ({ error: error.message }));
-    if (!signal.aborted) this.#show({ ...result, askedAt });
+    // The last reply outlasts a failure, and keeps the time at which it was asked for.
+    const result = await this.#ask(signal).catch((error) => ({ ...(this.#shown.askedAt && this.#shown), error: error.message }));
+    if (!signal.aborted) this.#show({ askedAt, ...result });
   }
 
   #drawFlags() {
-    const { flags = {}, ofPresent } = this.#shown;
-    showFlags(this.#badges, { ...flags, stale: (ofPresent && ageBadge(this.#shown)) || flags.stale });
+    const { flags = {}, ofPresent, error } = this.#shown;
+    const stale = (ofPresent && (ageBadge(this.#shown) || Boolean(error))) || flags.stale;
+    showFlags(this.#badges, { ...flags, stale });
   }
 
   /** A reply never stands beside another account, or other fields, than it was for. */
@@ -62,14 +64,14 @@ export class Question {
 
   #show(result) {
     const { summary = "", paragraphs = [], tables = [], flags = {}, note = "", error = "", content } = result;
-    const isSame = content !== undefined && content === this.#shown.content;
+    const isSame = content !== undefined && content === this.#shown.content && error === (this.#shown.error ?? "");
     this.#shown = result;
     this.#drawFlags();
     setText(this.#note, note);
     if (isSame) return;
     const about = [element("span", { className: "strong" }, summary), this.#badges, this.#note];
     // A table of accounts marks each of its rows itself.
-    const stale = Boolean(flags.stale) && !flags.accounts;
+    const stale = Boolean(error) || (Boolean(flags.stale) && !flags.accounts);
     this.#result.replaceChildren(
       element("p", { className: "error" }, error),
       element("p", { className: "about" }, ...about.flatMap((part) => [part, " "])),

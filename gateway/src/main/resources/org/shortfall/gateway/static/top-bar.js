@@ -5,6 +5,8 @@ import { byId, element, fill, setText } from "./dom.js";
 import { showFlags } from "./flags.js";
 import { openSignedIn } from "./session.js";
 
+const MOST_NAMED = 4;
+
 export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCount, overridden) {
   const live = health.state === "live";
   byId("desk").dataset.health = health.state;
@@ -15,7 +17,7 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
   const counts = `${grouped(shortCount)}${doubtfulCount > 0 ? ` + ${grouped(doubtfulCount)} in doubt` : ""}`;
   setText(document.querySelector("title"), `${live ? counts : health.word.toUpperCase()} · Shortfall`);
   const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
-  setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : "");
+  setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : describeSilent(nodes));
   drawOtherNodes(health.offers);
 
   showFlags(byId("page-flags"), {
@@ -24,6 +26,12 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
     incomplete: doubtCount,
     overridden,
   });
+}
+
+function describeSilent(nodes) {
+  const names = nodes.filter(({ up }) => !up).map(({ name }) => name);
+  const more = names.length > MOST_NAMED ? ` and ${names.length - MOST_NAMED} more` : "";
+  return names.length === 0 ? "" : `▲ No answer from ${names.slice(0, MOST_NAMED).join(", ")}${more}`;
 }
 
 function drawOtherNodes(nodes) {
