@@ -107,6 +107,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificates of {{ $labels.instance }} expire within 90 days. Run `shortfall renew-certificates`."
+      - alert: ShortfallUnscopedTokens
+        expr: shortfall_unscoped_tokens > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} API tokens may write under any source or feed, and will stop working. `shortfall token list` says which, and when."
       - alert: ShortfallLacksTextIdentities
         expr: shortfall_missing_report_segments > 0
         for: 1h

@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -94,11 +95,16 @@ final class TokenCommand {
                 table.add(token.name(), roles, token.state().name().toLowerCase(Locale.ROOT), describe(token.scope()));
             }
             table.print(out());
+            if (all.stream().anyMatch(token -> token.scope() == null && token.state() != ApiToken.State.REVOKED)) {
+                tokens.endOfUnscoped().join().ifPresent(end -> out().println(
+                        "Tokens with no scope and the role fills or prices stop working at " + end.truncatedTo(ChronoUnit.SECONDS)
+                                + ". Issue new ones with --sources or --feeds, and revoke these."));
+            }
         }
 
         private static String describe(@Nullable Scope scope) {
             if (scope == null) {
-                return "no scope: any source or feed";
+                return "no scope";
             }
             return "sources %s; feeds %s".formatted(describe(scope.sources()), describe(scope.feeds()));
         }

@@ -70,7 +70,7 @@ class UpgradeIT {
                 site = opened;
                 aDropCopyThatHadNotLoggedOutIsMissed(version);
                 recordedCallsHaveTheSameReplies();
-                tokensAndCursorsHold();
+                tokensAndCursorsHold(version);
                 repeatsChangeNothing(version);
                 oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers(version);
@@ -129,14 +129,19 @@ class UpgradeIT {
                 // From 0.5.0 a list also names the present position, which has moved on.
                 ((ObjectNode) call.get("reply")).remove(List.of("tag", "tags"));
             }
+            if (path.equals("/v1/tokens")) {
+                call.get("reply").findParents("name").stream()
+                        .filter(token -> token.get("name").asText().equals("venue") && !token.has("scope"))
+                        .forEach(token -> ((ObjectNode) token).put("state", "revoked"));
+            }
             assertKept(call.get("reply"), reply, path);
         }
     }
 
-    private void tokensAndCursorsHold() throws Exception {
+    private void tokensAndCursorsHold(String version) throws Exception {
         String read = "/v1/accounts/FUND?after=" + record.get("token").asText();
         assertThat(site.statusOf(read, secret("reader"))).isEqualTo(200);
-        assertThat(site.statusOf(read, secret("venue"))).isEqualTo(403);
+        assertThat(site.statusOf(read, secret("venue"))).isEqualTo(hasScopes(version) ? 403 : 401);
         assertThat(site.statusOf(read, secret("leaver"))).isEqualTo(401);
         assertThat(site.firstEventAfter(record.get("cursor").asText())).isIn("gap", "enter", "leave", "flag");
     }
@@ -197,7 +202,9 @@ class UpgradeIT {
                 folder,
                 "a1",
                 folder.config().fixSessions().getFirst(),
-                secret("venue"),
+                hasScopes(version)
+                        ? secret("venue")
+                        : cluster.output("token", "issue", "scoped", "--roles", "fills", "--sources", "venue").strip(),
                 sent,
                 record.get("fix_next_in").asInt())) {
             venue.send(
@@ -317,6 +324,11 @@ class UpgradeIT {
         int accounts =
                 Set.copyOf(record.get("answers").findValuesAsText("account")).size();
         return all.subList(all.size() - accounts, all.size());
+    }
+
+    /** The upgrade ends an earlier release's token with the role fills. */
+    private static boolean hasScopes(String version) {
+        return version.compareTo("0.5.0") >= 0;
     }
 
     private String secret(String token) {

@@ -1,5 +1,8 @@
 package org.shortfall.client;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -69,6 +72,16 @@ public record ApiTokens(ShortfallClient client) {
     /** By name, revoked ones included. */
     public CompletableFuture<List<ApiToken>> list() {
         return client.queryEveryShard(new Query.Tokens(), Consistency.CONFIRMED).thenApply(seen -> merge(seen.value()));
+    }
+
+    /** When the tokens that may write but have no scope stop working. Empty if there are none, or before version 6. */
+    public CompletableFuture<Optional<Instant>> endOfUnscoped() {
+        return client.status().thenApply(reports -> reports.stream()
+                .flatMap(report -> Stream.ofNullable(report.status()))
+                .map(status -> status.gauges().getOrDefault("unscoped_tokens_end_ns", 0L))
+                .filter(endNs -> endNs != 0)
+                .min(Long::compare)
+                .map(Instant.EPOCH::plusNanos));
     }
 
     private static List<ApiToken> merge(List<TokenList> shards) {

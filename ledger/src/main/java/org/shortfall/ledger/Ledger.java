@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -251,6 +252,10 @@ public final class Ledger {
      */
     public Set<Role> rolesOf(String tokenHash) {
         return state.sections.tokens.rolesOf(tokenHash);
+    }
+
+    public IssuedTokens.Unscoped unscopedTokens() {
+        return state.sections.tokens.unscoped();
     }
 
     public Holder holderOf(String tokenHash) {

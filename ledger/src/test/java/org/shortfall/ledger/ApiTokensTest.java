@@ -1,5 +1,9 @@
 package org.shortfall.ledger;
 
+import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.Activation;
+import org.shortfall.model.Scope;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
@@ -19,8 +23,11 @@ import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Carried;
 
 class ApiTokensTest {
-    private static final IssueToken DESK = new IssueToken("desk", "ab".repeat(32), Set.of(Role.FILLS, Role.READ));
-    private static final IssueToken FEED = new IssueToken("feed", "cd".repeat(32), Set.of(Role.PRICES));
+    private static final IssueToken DESK = new IssueToken("desk", "ab".repeat(32), Set.of(Role.FILLS, Role.READ), new Scope(List.of("desk"), List.of()));
+    private static final IssueToken UNSCOPED = new IssueToken("desk", DESK.hash(), DESK.roles());
+    private static final IssueToken READER = new IssueToken("reader", "ef".repeat(32), Set.of(Role.READ));
+    private static final long UPGRADE_NS = TimeUnit.DAYS.toNanos(20_000);
+    private static final IssueToken FEED = new IssueToken("feed", "cd".repeat(32), Set.of(Role.PRICES), new Scope(List.of(), List.of("*")));
 
     private final Rig rig = new Rig(2, 1);
 
@@ -30,7 +37,7 @@ class ApiTokensTest {
                         .outcomes())
                 .containsExactly(SAVED, DUPLICATE, SAVED, DUPLICATE, REFUSED);
         assertThat(rig.apply(new RevokeToken("feed"), FEED).outcomes()).containsExactly(SAVED, REFUSED);
-        assertThat(rig.apply(new IssueToken("alias", DESK.hash(), DESK.roles())).outcomes())
+        assertThat(rig.apply(new IssueToken("alias", DESK.hash(), DESK.roles(), DESK.scope())).outcomes())
                 .containsExactly(REFUSED);
         assertThat(rig.ledger.rolesOf(DESK.hash())).isEmpty();
         assertThat(rig.ledger.rolesOf(FEED.hash())).isEmpty();
@@ -61,9 +68,55 @@ class ApiTokensTest {
     }
 
     @Test
+    void anUpgradeThatSkipsVersionFiveEndsTheUnscopedTokensThatMayWrite() {
+        Rig upgraded = upgradedFrom(Version.V4, UNSCOPED, READER);
+        assertThat(upgraded.ledger.rolesOf(UNSCOPED.hash())).isEmpty();
+        assertThat(upgraded.ledger.isRevoked(UNSCOPED.hash())).isTrue();
+        assertThat(upgraded.ledger.rolesOf(READER.hash())).containsExactly(Role.READ);
+        assertThat(upgraded.ledger.unscopedTokens().count()).isZero();
+    }
+
+    @Test
+    void afterVersionFiveAnUnscopedTokenWorksForThirtyDays() {
+        long endNs = UPGRADE_NS + TimeUnit.DAYS.toNanos(30);
+        Rig upgraded = Rig.restored(upgradedFrom(Version.V5, UNSCOPED, FEED).snapshot().chunks, 1, 1);
+        assertThat(upgraded.ledger.unscopedTokens()).isEqualTo(new IssuedTokens.Unscoped(1, endNs));
+        upgraded.apply(new EntryTime(endNs - TimeUnit.SECONDS.toNanos(1)));
+        assertThat(upgraded.ledger.rolesOf(UNSCOPED.hash())).contains(Role.FILLS);
+
+        upgraded.apply(new EntryTime(endNs));
+
+        for (Rig each : List.of(upgraded, Rig.restored(upgraded.snapshot().chunks, 1, 1))) {
+            assertThat(each.ledger.rolesOf(UNSCOPED.hash())).isEmpty();
+            assertThat(each.<List<ApiToken>>await(each.ledger::apiTokens))
+                    .map(ApiToken::state)
+                    .containsExactly(ApiToken.State.REVOKED, ApiToken.State.ACTIVE);
+        }
+    }
+
+    @Test
+    void aScopeThatLimitsNothingIsNeitherTakenNorListed() {
+        IssueToken idle = new IssueToken("reader", READER.hash(), READER.roles(), DESK.scope());
+        assertThat(rig.apply(UNSCOPED, idle).outcomes()).containsExactly(REFUSED, REFUSED);
+        Rig upgraded = upgradedFrom(Version.V5, idle);
+        assertThat(upgraded.<List<ApiToken>>await(upgraded.ledger::apiTokens))
+                .map(ApiToken::scope)
+                .containsExactly(Scope.UNNAMED);
+    }
+
+    private static Rig upgradedFrom(Version version, IssueToken... tokens) {
+        Rig old = new Rig(1, 1, version);
+        old.apply(new EntryTime(UPGRADE_NS));
+        assertThat(old.apply(tokens).outcomes()).containsOnly(SAVED);
+        assertThat(old.ledger.rolesOf(tokens[0].hash())).isNotEmpty();
+        old.apply(new Activation(Version.V6));
+        return old;
+    }
+
+    @Test
     void theStoredFormIsFixed() {
         IssuedTokens tokens = new IssuedTokens();
-        tokens.issue(DESK);
+        tokens.issue(UNSCOPED);
         ByteWriter out = new ByteWriter();
         tokens.freeze().writer().accept(out, 0);
         assertThat(HexFormat.of().formatHex(out.toArray()))

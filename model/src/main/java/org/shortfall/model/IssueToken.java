@@ -40,6 +40,11 @@ public record IssueToken(
         this(name, hash, roles, null);
     }
 
+    /** Whether it is from before there were scopes, and has a role that now needs one. */
+    public boolean lacksScope() {
+        return scope == null && !roles.contains(Role.ADMIN) && (roles.contains(Role.FILLS) || roles.contains(Role.PRICES));
+    }
+
     public static String newSecret() {
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);

@@ -71,6 +71,7 @@ public enum RuleChange {
             "An ExecID is compared under all other sources whatever its time, and only so many sources may share it."),
 
     // Tokens.
+    TOKENS_NEED_A_SCOPE(V6, "A token's scope must suit its roles, and one that may write under any name ends."),
 
     // Version 5.
     // Drop copies.

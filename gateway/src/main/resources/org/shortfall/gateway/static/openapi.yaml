@@ -136,7 +136,7 @@ paths:
                         state: {type: string, enum: [active, revoked, partial]}
                         scope:
                           type: [object, "null"]
-                          description: Null for a token from before there were scopes, which may touch any source or feed.
+                          description: Null for a token from before there were scopes. One with the role fills or prices counts as revoked 30 days after the upgrade at the latest.
                           properties:
                             sources: {type: array, items: {type: string}}
                             feeds: {type: array, items: {type: string}}

@@ -197,6 +197,9 @@ public final class ShardState {
     }
 
     private void finish(Body body, Verdicts verdicts) {
+        if (body instanceof EntryTime || body instanceof Activation) {
+            sections.tokens.follow(sections.versions, sections.progress.entryTimeNs());
+        }
         if (body instanceof EntryTime) {
             return;
         }
@@ -281,6 +284,7 @@ public final class ShardState {
     /** Throws unless the chunks made a whole snapshot. */
     public void finishRestore() {
         snapshotReader.finish();
+        sections.tokens.follow(sections.versions, sections.progress.entryTimeNs());
         sections.prices.unmentioned.restored();
         sections.prices.manual.restored();
         sections.prices.quiet.restored();

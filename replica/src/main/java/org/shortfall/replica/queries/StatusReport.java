@@ -1,5 +1,6 @@
 package org.shortfall.replica.queries;
 
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -174,6 +175,9 @@ public final class StatusReport {
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         gauges.put(
                 "undelivered_inputs", ledger == null ? 0L : ledger.propagation().undeliveredInputs());
+        IssuedTokens.Unscoped unscoped = ledger == null ? new IssuedTokens.Unscoped(0, 0) : ledger.unscopedTokens();
+        gauges.put("unscoped_tokens", unscoped.count());
+        gauges.put("unscoped_tokens_end_ns", unscoped.endNs());
         environment.measure(totals, gauges);
         withCounts(counts -> desk.status(prices -> {
             gauges.put("accounts", (long) counts.accounts());

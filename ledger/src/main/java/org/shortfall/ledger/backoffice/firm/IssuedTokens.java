@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.model.RuleChange;
+import org.shortfall.ledger.core.Versions;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,20 +28,66 @@ import org.shortfall.protocol.Smile;
 public final class IssuedTokens implements Section {
     static final int MOST_NAMES = 10_000;
 
+    /** How long after an upgrade from release 0.5.0 a token that lacks a scope still works. */
+    private static final long GRACE_NS = TimeUnit.DAYS.toNanos(30);
+
+    /**
+     * The tokens that still work although they {@linkplain IssueToken#lacksScope lack a scope}.
+     *
+     * @param endNs when they stop working, or zero if there are none or version 6 is not in effect yet
+     */
+    public record Unscoped(long count, long endNs) {}
+
     /** {@code issue} is null if the revocation came first. */
     private record Entry(String name, @Nullable IssueToken issue, boolean revoked) {
         List<Role> roles() {
             return issue == null ? List.of() : List.copyOf(issue.roles());
+        }
+
+        boolean lacksScope() {
+            return issue != null && issue.lacksScope();
+        }
+
+        @Nullable
+        Scope scopeInEffect() {
+            return issue == null || issue.scope() == null ? null : issue.scope().inEffectFor(issue.roles());
         }
     }
 
     private final Map<String, Entry> byName = new ConcurrentSkipListMap<>();
     private final Map<String, Entry> byHash = new ConcurrentHashMap<>();
 
+    // These follow from the shard's version and time, so a snapshot does not hold them.
+    private boolean checksScopes;
+    private volatile long graceEndNs;
+    private volatile boolean hasGraceEnded;
+
+    /** Call whenever the shard's version or time may have changed. */
+    public void follow(Versions versions, long timeNs) {
+        checksScopes = versions.has(RuleChange.TOKENS_NEED_A_SCOPE);
+        if (checksScopes) {
+            Versions.Upgrade upgrade = versions.upgrade().orElse(null);
+            graceEndNs = upgrade == null || upgrade.skippedVersion5() ? 0 : upgrade.timeNs() + GRACE_NS;
+            hasGraceEnded = timeNs >= graceEndNs;
+        }
+    }
+
+    /** Safe on any thread. */
+    public Unscoped unscoped() {
+        long count = byHash.values().stream()
+                .filter(entry -> entry.lacksScope() && !hasEnded(entry))
+                .count();
+        return new Unscoped(count, count == 0 ? 0 : graceEndNs);
+    }
+
+    private boolean hasEnded(Entry entry) {
+        return entry.revoked || (hasGraceEnded && entry.lacksScope());
+    }
+
     /** Safe on any thread. None if the token is unknown or revoked. */
     public Set<Role> rolesOf(String hash) {
         Entry entry = byHash.get(hash);
-        return entry == null || entry.revoked || entry.issue == null ? Set.of() : entry.issue.roles();
+        return entry == null || hasEnded(entry) || entry.issue == null ? Set.of() : entry.issue.roles();
     }
 
     /** Safe on any thread. Null if the token is unknown. */
@@ -52,10 +102,18 @@ public final class IssuedTokens implements Section {
         if (entry == null) {
             entry = byName.get(RevokeToken.ofAdminToken(hash).name());
         }
-        return entry != null && entry.revoked;
+        return entry != null && hasEnded(entry);
     }
 
+    /** Throws {@link org.shortfall.model.InvalidInputException} if a new token's scope does not suit its roles. */
     public Verdict issue(IssueToken issue) {
+        if (checksScopes && !byName.containsKey(issue.name())) {
+            Objects.requireNonNullElse(issue.scope(), Scope.UNNAMED).requireSuits(issue.roles());
+        }
+        return add(issue);
+    }
+
+    private Verdict add(IssueToken issue) {
         Entry known = byName.get(issue.name());
         if (known != null && !known.revoked && issue.equals(known.issue)) {
             return Verdict.DUPLICATE;
@@ -76,7 +134,7 @@ public final class IssuedTokens implements Section {
             byHash.remove(known.issue.hash());
             return put(new Entry(issue.name(), issue, false));
         }
-        return issue(issue);
+        return add(issue);
     }
 
     public Verdict revoke(RevokeToken revoke) {
@@ -96,8 +154,8 @@ public final class IssuedTokens implements Section {
                 .map(entry -> new ApiToken(
                         entry.name,
                         entry.roles(),
-                        entry.revoked ? ApiToken.State.REVOKED : ApiToken.State.ACTIVE,
-                        entry.issue == null ? null : entry.issue.scope()))
+                        hasEnded(entry) ? ApiToken.State.REVOKED : ApiToken.State.ACTIVE,
+                        entry.scopeInEffect()))
                 .toList();
     }
 
