@@ -184,7 +184,15 @@ public final class LocalCluster implements AutoCloseable {
             requireNoCrash();
             LockSupport.parkNanos(POLL_NS);
         }
+        requireOpen();
         return result.join();
+    }
+
+    /** A signal to this process kills the nodes, and the job's broken connections must not pass for the cause. */
+    private synchronized void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("stopped by a signal before the run had ended");
+        }
     }
 
     @Override
