@@ -44,7 +44,10 @@ export class Question {
     const { signal } = this.#asking;
     const askedAt = now();
     // The last reply outlasts a failure, and keeps the time at which it was asked for.
-    const result = await this.#ask(signal).catch((error) => ({ ...(this.#shown.askedAt && this.#shown), error: error.message }));
+    const result = await this.#ask(signal).catch((error) => ({
+      ...(this.#shown.askedAt && this.#shown),
+      error: error.message,
+    }));
     if (!signal.aborted) this.#show({ askedAt, ...result });
   }
 

@@ -17,7 +17,10 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
   const counts = `${grouped(shortCount)}${doubtfulCount > 0 ? ` + ${grouped(doubtfulCount)} in doubt` : ""}`;
   setText(document.querySelector("title"), `${live ? counts : health.word.toUpperCase()} · Shortfall`);
   const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
-  setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : describeSilent(nodes));
+  setText(
+    byId("node-trouble"),
+    live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : describeSilent(nodes),
+  );
   drawOtherNodes(health.offers);
 
   showFlags(byId("page-flags"), {
