@@ -34,6 +34,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [fill-identity.md](fill-identity.md): Telling a new fill from a repeat.
 - [fill-index.md](fill-index.md): Comparing a repeat with an old original.
 - [text-identities.md](text-identities.md): Identities that are text, with busts and corrections.
+- [one-probe.md](one-probe.md): Ruling an ExecID out for every source at once, under a keyed hash.
 - [identity-store.md](identity-store.md): A day of text identities on disk, and why not RocksDB.
 - [fix-reports.md](fix-reports.md): What a FIX report means.
 - [declared-sessions.md](declared-sessions.md): A FIX session states its hours, accounts, copy and resends, in place of four guesses.

@@ -47,3 +47,10 @@ list those.
 
 `admin.token` works at a node that is not serving, for `status` and `attest`, unless that node has applied its revocation. After
 a restart with no leader, that means that the revocation is in its latest snapshot.
+
+## Tokens with no scope
+
+A `fills` or `prices` token from 0.4.0 could write under any name for ever. Revoking all old tokens at the upgrade would also end those with only `read` or
+`admin`, which a scope would not limit, so they stay. The end of the others follows from the shard's time and the recorded upgrade, and is not stored: a clock
+that jumps a month ahead and is put right gives them back. It is judged at each journal entry, so an idle shard may admit one more call. The time is a gauge
+and not a field of the token list, which 0.5.0's clients could not then have read.

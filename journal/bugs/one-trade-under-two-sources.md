@@ -7,5 +7,5 @@
 - **Test:** `BookerTest.oneTradeUnderTwoSourcesFlagsItsAccount` and `aFileUnderAnotherSourceIsComparedWithATradesOtherNames`.
 - **Tried and dropped:** On paper only: a second entry for each execution, with no source in its key. It doubles the store.
 - **Later:** [Copies with another time or date](undated-copy-under-another-source.md).
-- **Left:** Copies with different ExecIDs, and numbered fills, share nothing but their figures, as an order's own fills do. Only an account's 64 oldest sources of a date are compared.
-- **Cost:** One more probe of the store for each other source of the account. An account with one source pays nothing. It was not timed.
+- **Left:** Copies with different ExecIDs, and numbered fills, share nothing but their figures, as an order's own fills do.
+- **Cost:** One more probe of the store for each other source of the account. An account with one source pays nothing. It was not timed, and [cut a shard to a quarter of the peak](../one-probe.md).

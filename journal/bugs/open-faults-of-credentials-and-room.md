@@ -9,12 +9,6 @@ nothing else works there. In the other it was revoked during the cut. A bound on
 but then nobody could see a surviving site's figures, and `attest` is the worse of the two. Writing the new secret to that host and restarting the node ends it at once.
 `TokenTest.aNodeThatIsAloneRefusesARevokedAdminToken` is expected to fail.
 
-## Crafted identities slow a shard
-
-The hash of text identities has no key and can be inverted, so a holder of a `fills` token can make ExecIDs collide. On a busy machine 40,000 such keys took the store 28 s, and others 0.05 s. `CraftedKeysTest` is expected to fail. Sequence numbers can be made to share a chain or a bucket too.
-A seed for the table in memory does not help, as whole hashes collide. The hash itself needs a secret, but it orders the `lookup-*` files, which backups, archives and new shards share. So the secret would have to
-be replicated, and every such file made again at the upgrade. That is a change of format on the path of every execution, against a caller that can already book any trade.
-
 ## A link with `#token=` stays in the browser's history
 
 The browser records the address before the page's script runs, and no page can delete that. A link that worked once would not start a wall screen again after a restart, which is its only use. Give

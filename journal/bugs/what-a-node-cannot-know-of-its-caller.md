@@ -16,4 +16,4 @@ In one run a site that had been cut off marked its first read stale after 208 ms
 
 A read can also overtake an event of the stream, as they come on two connections and perhaps from two sites. The event has left before the read is asked. Leaving it out would break the stream's promise to miss
 nothing, and holding each read until every subscriber has taken its events would let a slow one stop them all. Each answer has its position, so a caller can keep the later one.
-`StreamTest.anEventIsNoOlderThanARead`, in `node`, is expected to fail.
+The Java client [does that itself](stream-event-older-than-a-read.md).

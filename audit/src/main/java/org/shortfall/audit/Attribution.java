@@ -1,12 +1,11 @@
 package org.shortfall.audit;
 
-import org.shortfall.model.Version;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.shortfall.ledger.instruments.FrozenMarket;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Market;
@@ -16,6 +15,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Movement.Change;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Version;
 
 /** Splits a change of margin by cause. It values the account after each cause in turn, so the differences add up. */
 final class Attribution {
@@ -78,7 +78,8 @@ final class Attribution {
                 Change.between(afterTerms, afterCash),
                 Change.between(afterCash, after),
                 closingParts.since(openingParts, bookings),
-                // Until version 6 is in effect, a node of an earlier release may get the reply, and could not read the names.
+                // Until version 6 is in effect, a node of an earlier release may get the reply, and could not read the
+                // names.
                 Stream.concat(openingParts.overriddenMarks(), closingParts.overriddenMarks())
                         .filter(_ -> market.version().has(Version.V6)));
     }

@@ -96,9 +96,12 @@ final class TokenCommand {
             }
             table.print(out());
             if (all.stream().anyMatch(token -> token.scope() == null && token.state() != ApiToken.State.REVOKED)) {
-                tokens.endOfUnscoped().join().ifPresent(end -> out().println(
-                        "Tokens with no scope and the role fills or prices stop working at " + end.truncatedTo(ChronoUnit.SECONDS)
-                                + ". Issue new ones with --sources or --feeds, and revoke these."));
+                tokens.endOfUnscoped()
+                        .join()
+                        .ifPresent(end -> out().println(
+                                        "Tokens with no scope and the role fills or prices stop working at "
+                                                + end.truncatedTo(ChronoUnit.SECONDS)
+                                                + ". Issue new ones with --sources or --feeds, and revoke these."));
             }
         }
 

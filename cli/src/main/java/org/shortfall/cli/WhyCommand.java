@@ -51,8 +51,10 @@ final class WhyCommand extends Subcommand {
         printMovers(movement.instruments());
         out().println(AnswerText.span(movement.from(), movement.to()));
         if (movement.isOverridden()) {
-            String marks = movement.namedOverrides().isEmpty() ? "a mark" : String.join(", ", movement.namedOverrides());
-            out().println("PRICE OVERRIDDEN: an operator's price stands for " + TextTable.printable(marks) + " at the start or the end, so the move is not all the market's.");
+            String marks =
+                    movement.namedOverrides().isEmpty() ? "a mark" : String.join(", ", movement.namedOverrides());
+            out().println("PRICE OVERRIDDEN: an operator's price stands for " + TextTable.printable(marks)
+                    + " at the start or the end, so the move is not all the market's.");
         }
         AnswerText.printReasons(movement.after().reasons(), out());
         ReadOptions.printIfBehind(seen, out());
@@ -85,7 +87,8 @@ final class WhyCommand extends Subcommand {
     }
 
     private static void add(TextTable table, long position, Margin margin) {
-        String label = "At " + position + (margin.incomplete() ? " (INCOMPLETE)" : "") + (margin.overridden() ? " (OVERRIDDEN)" : "");
+        String label = "At " + position + (margin.incomplete() ? " (INCOMPLETE)" : "")
+                + (margin.overridden() ? " (OVERRIDDEN)" : "");
         table.add(label, margin.equity(), margin.requirement(), margin.excess());
     }
 

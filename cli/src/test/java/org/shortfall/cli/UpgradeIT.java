@@ -204,7 +204,8 @@ class UpgradeIT {
                 folder.config().fixSessions().getFirst(),
                 hasScopes(version)
                         ? secret("venue")
-                        : cluster.output("token", "issue", "scoped", "--roles", "fills", "--sources", "venue").strip(),
+                        : cluster.output("token", "issue", "scoped", "--roles", "fills", "--sources", "venue")
+                                .strip(),
                 sent,
                 record.get("fix_next_in").asInt())) {
             venue.send(

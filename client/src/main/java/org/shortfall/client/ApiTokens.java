@@ -1,10 +1,9 @@
 package org.shortfall.client;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.ApiToken;
@@ -76,12 +76,13 @@ public record ApiTokens(ShortfallClient client) {
 
     /** When the tokens that may write but have no scope stop working. Empty if there are none, or before version 6. */
     public CompletableFuture<Optional<Instant>> endOfUnscoped() {
-        return client.status().thenApply(reports -> reports.stream()
-                .flatMap(report -> Stream.ofNullable(report.status()))
-                .map(status -> status.gauges().getOrDefault("unscoped_tokens_end_ns", 0L))
-                .filter(endNs -> endNs != 0)
-                .min(Long::compare)
-                .map(Instant.EPOCH::plusNanos));
+        return client.status()
+                .thenApply(reports -> reports.stream()
+                        .flatMap(report -> Stream.ofNullable(report.status()))
+                        .map(status -> status.gauges().getOrDefault("unscoped_tokens_end_ns", 0L))
+                        .filter(endNs -> endNs != 0)
+                        .min(Long::compare)
+                        .map(Instant.EPOCH::plusNanos));
     }
 
     private static List<ApiToken> merge(List<TokenList> shards) {

@@ -180,8 +180,8 @@ final class ClusterClient implements ShortfallClient {
     public Subscription subscribe(
             StreamCursor from, Consistency consistency, BigDecimal updates, StreamListener listener) {
         long share = Limits.decimal("updates", Decimals.of("updates", updates), 0, Limits.MAX_RATE);
-        ClusterStream stream =
-                new ClusterStream(context, dispatcher, from.requireOf(cluster()), consistency, share, this::read, listener);
+        ClusterStream stream = new ClusterStream(
+                context, dispatcher, from.requireOf(cluster()), consistency, share, this::read, listener);
         onLoop(stream::start);
         return () -> inbox.offer(stream::stop);
     }

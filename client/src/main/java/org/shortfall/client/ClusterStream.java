@@ -1,16 +1,16 @@
 package org.shortfall.client;
 
-import org.shortfall.model.Answer;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.shortfall.model.Answer;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Token;
@@ -115,7 +115,8 @@ final class ClusterStream implements Dispatcher.Standing {
         List<Answer> doubtful = inOrder(list.tag(), list.doubtful(), agedNs);
         if (!orderOf(list.tag()).isInStep()) {
             Map<Boolean, List<Answer>> byShortfall = Stream.concat(accounts.stream(), doubtful.stream())
-                    .filter(answer -> answer.margin().inShortfall() || answer.margin().incomplete())
+                    .filter(answer ->
+                            answer.margin().inShortfall() || answer.margin().incomplete())
                     .collect(Collectors.partitioningBy(answer -> answer.margin().inShortfall()));
             accounts = byShortfall.getOrDefault(true, List.of());
             doubtful = byShortfall.getOrDefault(false, List.of());

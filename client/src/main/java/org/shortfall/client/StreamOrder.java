@@ -70,7 +70,8 @@ final class StreamOrder {
         List<Answer> latest = latestOf(updates, agedNs);
         List<Answer> kept = new ArrayList<>();
         for (int row = 0; row < latest.size(); row++) {
-            if (haveSameState(updates.get(row), latest.get(row)) && !disagreements.containsKey(latest.get(row).account())) {
+            if (haveSameState(updates.get(row), latest.get(row))
+                    && !disagreements.containsKey(latest.get(row).account())) {
                 kept.add(latest.get(row));
             }
         }
@@ -84,7 +85,7 @@ final class StreamOrder {
                 open.isBeingRead = true;
                 var _ = read.apply(account)
                         .exceptionally(_ -> Optional.empty())
-                        .thenAcceptAsync(found -> onRead(account, open, found), context.loop()::execute);
+                        .thenAcceptAsync(found -> onRead(account, open, found), context.loop());
             }
         });
     }

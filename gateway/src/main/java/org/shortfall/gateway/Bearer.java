@@ -1,8 +1,8 @@
 package org.shortfall.gateway;
 
-import java.util.concurrent.TimeUnit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.shortfall.client.Revocations;
 import org.shortfall.cluster.Access;

@@ -124,7 +124,10 @@ public final class JsonViews {
     }
 
     public static JsonObject movement(Movement movement) {
-        return Json.fieldsOf(movement).with("overridden", movement.isOverridden()).with("overridden_marks", movement.namedOverrides()).with("time", Times.format(movement.to().timeNs()));
+        return Json.fieldsOf(movement)
+                .with("overridden", movement.isOverridden())
+                .with("overridden_marks", movement.namedOverrides())
+                .with("time", Times.format(movement.to().timeNs()));
     }
 
     public static JsonObject activity(Activity activity) {

@@ -35,8 +35,10 @@ record Router(
         List<String> path = HttpRoute.split(uri.rawPath());
         HttpRoute route = find(head, path);
         Role needed = route.role();
-        boolean showsOnlyNodes = route.path().equals(OperationsEndpoints.METRICS) || route.path().equals(OperationsEndpoints.STATUS);
-        Bearer bearer = needed == null ? null : new Bearer(bearerToken(head), needed, showsOnlyNodes, access, revocations);
+        boolean showsOnlyNodes =
+                route.path().equals(OperationsEndpoints.METRICS) || route.path().equals(OperationsEndpoints.STATUS);
+        Bearer bearer =
+                needed == null ? null : new Bearer(bearerToken(head), needed, showsOnlyNodes, access, revocations);
         HttpCall call = new HttpCall(
                 route,
                 caller,

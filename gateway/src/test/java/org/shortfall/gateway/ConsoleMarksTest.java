@@ -1,10 +1,10 @@
 package org.shortfall.gateway;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -281,7 +281,9 @@ class ConsoleMarksTest {
         save("marks", "{'instrument':'ASH','price':'1000'}");
         save("overrides", "{'instrument':'OAK','price':'99','operator':'kim','reason':'a test'}");
         save("positions", "{'account':'%s','instrument':'OAK','quantity':1}".formatted(longer));
-        save("unbooked-reports", "{'source':'drop','exec_id':'lone','account':'%s','cause':'unread'}".formatted(silent));
+        save(
+                "unbooked-reports",
+                "{'source':'drop','exec_id':'lone','account':'%s','cause':'unread'}".formatted(silent));
         stop("b2", "c2");
         open("");
         browser.find("#more-doubts").click();
@@ -316,11 +318,14 @@ class ConsoleMarksTest {
 
     @Test
     @Order(10)
-    void aNodeThatHasLongBeenAloneKeepsItsLastRepliesAndSaysWhyItRefusesTheToken(@TempDir Path folder) throws Exception {
+    void aNodeThatHasLongBeenAloneKeepsItsLastRepliesAndSaysWhyItRefusesTheToken(@TempDir Path folder)
+            throws Exception {
         try (HttpCluster own = new HttpCluster(folder, 1, false)) {
             own.save("/v1/accounts", "[{'account':'debtor','cash':'-5'}]");
             own.save("/v1/unbooked-reports", "[{'source':'drop','exec_id':'e','account':'debtor','cause':'unread'}]");
-            String secret = own.save("/v1/tokens", "{'name':'desk','roles':['read']}").get("secret").asText();
+            String secret = own.save("/v1/tokens", "{'name':'desk','roles':['read']}")
+                    .get("secret")
+                    .asText();
             String url = own.folder.config().url(own.folder.config().node("a1")) + "/#token=" + secret;
             browser.open(url);
             browser.find("#doubts button").click();

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.RepeatedBatch;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.backoffice.definitions.PastMeanings;
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;

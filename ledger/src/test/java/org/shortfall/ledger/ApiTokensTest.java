@@ -1,9 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.protocol.EntryTime;
-import org.shortfall.protocol.Activation;
-import org.shortfall.model.Scope;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.REFUSED;
@@ -12,22 +8,28 @@ import static org.shortfall.model.Outcome.SAVED;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.EntryTime;
 
 class ApiTokensTest {
-    private static final IssueToken DESK = new IssueToken("desk", "ab".repeat(32), Set.of(Role.FILLS, Role.READ), new Scope(List.of("desk"), List.of()));
+    private static final IssueToken DESK = new IssueToken(
+            "desk", "ab".repeat(32), Set.of(Role.FILLS, Role.READ), new Scope(List.of("desk"), List.of()));
     private static final IssueToken UNSCOPED = new IssueToken("desk", DESK.hash(), DESK.roles());
     private static final IssueToken READER = new IssueToken("reader", "ef".repeat(32), Set.of(Role.READ));
     private static final long UPGRADE_NS = TimeUnit.DAYS.toNanos(20_000);
-    private static final IssueToken FEED = new IssueToken("feed", "cd".repeat(32), Set.of(Role.PRICES), new Scope(List.of(), List.of("*")));
+    private static final IssueToken FEED =
+            new IssueToken("feed", "cd".repeat(32), Set.of(Role.PRICES), new Scope(List.of(), List.of("*")));
 
     private final Rig rig = new Rig(2, 1);
 
@@ -37,7 +39,8 @@ class ApiTokensTest {
                         .outcomes())
                 .containsExactly(SAVED, DUPLICATE, SAVED, DUPLICATE, REFUSED);
         assertThat(rig.apply(new RevokeToken("feed"), FEED).outcomes()).containsExactly(SAVED, REFUSED);
-        assertThat(rig.apply(new IssueToken("alias", DESK.hash(), DESK.roles(), DESK.scope())).outcomes())
+        assertThat(rig.apply(new IssueToken("alias", DESK.hash(), DESK.roles(), DESK.scope()))
+                        .outcomes())
                 .containsExactly(REFUSED);
         assertThat(rig.ledger.rolesOf(DESK.hash())).isEmpty();
         assertThat(rig.ledger.rolesOf(FEED.hash())).isEmpty();

@@ -42,7 +42,9 @@ public record IssueToken(
 
     /** Whether it is from before there were scopes, and has a role that now needs one. */
     public boolean lacksScope() {
-        return scope == null && !roles.contains(Role.ADMIN) && (roles.contains(Role.FILLS) || roles.contains(Role.PRICES));
+        return scope == null
+                && !roles.contains(Role.ADMIN)
+                && (roles.contains(Role.FILLS) || roles.contains(Role.PRICES));
     }
 
     public static String newSecret() {

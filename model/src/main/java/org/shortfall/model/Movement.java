@@ -1,11 +1,11 @@
 package org.shortfall.model;
 
-import java.util.Objects;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,7 @@ public record Movement(
                 cash.plus(next.cash),
                 trades.plus(next.trades),
                 List.copyOf(movers.values()),
- Stream.concat(namedOverrides().stream(), next.namedOverrides().stream()));
+                Stream.concat(namedOverrides().stream(), next.namedOverrides().stream()));
     }
 
     /**

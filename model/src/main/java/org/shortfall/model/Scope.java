@@ -40,7 +40,8 @@ public record Scope(List<String> sources, List<String> feeds) {
 
     /** Leaves out the names that limit none of these roles, which release 0.5.0 accepted. */
     public Scope inEffectFor(Set<Role> roles) {
-        return new Scope(roles.contains(Role.FILLS) ? sources : List.of(), roles.contains(Role.PRICES) ? feeds : List.of());
+        return new Scope(
+                roles.contains(Role.FILLS) ? sources : List.of(), roles.contains(Role.PRICES) ? feeds : List.of());
     }
 
     private static InvalidInputException ignored(Role role, String what) {

@@ -169,14 +169,18 @@ class StreamTest extends WithCluster {
         client.read(first).join();
         sink.onChanges(crossed, List.of(FakeShard.answer(first, -1, crossed)), List.of(), System.nanoTime());
         StreamEvent.Changed hidden = next(StreamEvent.Changed.class);
-        assertThat(hidden.accounts()).singleElement().matches(answer -> !answer.margin().inShortfall());
+        assertThat(hidden.accounts())
+                .singleElement()
+                .matches(answer -> !answer.margin().inShortfall());
         assertThat(hidden.cursor()).isEqualTo(StreamCursor.start(client.cluster()));
 
         cluster.pinned().submit(FakeCluster.fill(3, first, -5)).join();
         sink.onHeartbeat(new Tag(1, cluster.shard(1).tag().position(), 2), 1, List.of(), System.nanoTime());
 
         StreamEvent.Changed returned = next(StreamEvent.Changed.class);
-        assertThat(returned.accounts()).singleElement().matches(answer -> answer.margin().inShortfall());
+        assertThat(returned.accounts())
+                .singleElement()
+                .matches(answer -> answer.margin().inShortfall());
         assertThat(returned.cursor()).isNotEqualTo(hidden.cursor());
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.replica.queries;
 
-import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Status;
 import org.shortfall.ledger.Counts;
 import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.model.Build;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Tag;
