@@ -129,6 +129,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [number-exchange.md](number-exchange.md): Shards exchange their numbers.
 - [one-envelope.md](one-envelope.md): One envelope for every reply.
 - [one-gate-for-marks.md](one-gate-for-marks.md): Every mark is judged and dated.
+- [option-model.md](option-model.md): Fitting the option model to the mark, dollar floors, and how long a price counts.
 - [options-at-the-marks.md](options-at-the-marks.md): Options at the epoch's marks.
 - [owed-terms.md](owed-terms.md): Owed terms, and judging a delivery again.
 - [recorded-histories.md](recorded-histories.md): Recorded histories under faults.

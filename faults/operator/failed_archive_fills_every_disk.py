@@ -79,7 +79,13 @@ def trial(c):
     start(c, shard(1))
     c.up().book()
     names = [hashed(i) + "-STOCK-WITH-A-LONG-NAME" for i in range(20000)]  # So that prices fill the journal quickly.
-    c.post("instruments", [dict(instrument=i, kind="stock", price="100", feed="manual") for i in names])
+    c.post(
+        "instruments",
+        [
+            dict(instrument=i, kind="stock", price="100", feed="manual", good_until="2099-01-01T00:00:00Z")
+            for i in names
+        ],
+    )
     if not CONTROL:
         os.rename(c.top + "/mount", c.top + "/gone")
         open(c.top + "/mount", "w").close()

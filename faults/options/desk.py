@@ -128,10 +128,20 @@ class Desk:
     def stocks(self, time=None, **prices):
         """Stocks that are priced by hand, with a price of that time if one is given."""
         self.post(
-            "instruments", *[dict(instrument=k, kind="stock", price=str(v), feed="manual") for k, v in prices.items()]
+            "instruments",
+            *[
+                dict(instrument=k, kind="stock", price=str(v), feed="manual", good_until="2099-01-01T00:00:00Z")
+                for k, v in prices.items()
+            ]
         )
         if time:
-            self.post("marks", *[dict(instrument=k, price=str(v), time=time) for k, v in prices.items()])
+            self.post(
+                "marks",
+                *[
+                    dict(instrument=k, price=str(v), time=time, good_until="2099-01-01T00:00:00Z")
+                    for k, v in prices.items()
+                ]
+            )
 
     def file(self, text):
         self.files += 1

@@ -41,6 +41,7 @@ import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
+import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Catalogue;
 import picocli.CommandLine.Command;
@@ -101,6 +102,9 @@ final class LoadCommand extends Subcommand {
                     + " Until a file says so, they are flagged half_loaded.")
     private boolean complete;
 
+    @Mixin
+    private GoodUntilOption goodUntil;
+
     private List<Instrument> defined = List.of();
 
     @Override
@@ -111,6 +115,9 @@ final class LoadCommand extends Subcommand {
         }
         if (statedAt != null && !kind.columns().contains(Stated.COLUMN)) {
             throw new InvalidInputException("a file of " + kind + " has no " + Stated.COLUMN);
+        }
+        if (goodUntil.isGiven() && !kind.columns().contains(Fields.GOOD_UNTIL)) {
+            throw new InvalidInputException("--good-until is only for instruments, prices and overrides");
         }
         csv.readNamesAsOf(asOf);
         load(CsvOptions.rereadable(path));
@@ -133,6 +140,10 @@ final class LoadCommand extends Subcommand {
                                 ? Times.toInstant(ClusterTime.nowNs(cluster)).toString()
                                 : statedAt);
             }
+            goodUntil
+                    .timeNs(() -> ClusterTime.nowNs(cluster), csv.spelling())
+                    .ifPresent(timeNs ->
+                            csv.set(Fields.GOOD_UNTIL, Times.toInstant(timeNs).toString()));
             InputFile file;
             FileCheck check;
             try (RowProgress progress = new RowProgress("Checking", RowProgress.UNKNOWN_TOTAL)) {

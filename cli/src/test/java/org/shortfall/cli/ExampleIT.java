@@ -157,7 +157,7 @@ class ExampleIT {
     void theDesksQuestionsAreAnsweredByCommandOverTwoShards() throws Exception {
         cluster = new UpCluster(folder, 2);
         cluster.up();
-        cluster.load("instruments", "instrument,kind,price,feed\nACME,stock,100,manual");
+        cluster.load("instruments", "instrument,kind,price,feed,good_until\nACME,stock,100,manual,2099-01-01");
         cluster.load("accounts", "account,cash\nUNDER,-80000\nTHIN,-74000\nBEAR,100000");
         cluster.load("positions", "account,instrument,quantity\nUNDER,ACME,1000\nTHIN,ACME,1000\nBEAR,ACME,-500");
         assertThat(cluster.json("exposure", "acme").findValuesAsText("shard")).contains("1", "2");
@@ -177,7 +177,7 @@ class ExampleIT {
 
         Instant before = Instant.now();
         cluster.load("fills", "source,sequence,account,instrument,quantity,price\ns,1,THIN,ACME,-200,95");
-        cluster.load("prices", "instrument,price\nACME,90");
+        cluster.load("prices", "instrument,price,good_until\nACME,90,2099-01-01");
         assertThat(cluster.output("get", "THIN", "--at", before)).containsPattern("Equity +26,000.00");
         // It lost 10 on each of 800 shares and 5 on each of 200, and now needs 25% of 72,000.
         assertThat(cluster.output("why", "THIN", "--from", before)).containsPattern("ACME +-9,000.00 +-7,000.00");

@@ -86,6 +86,7 @@ final class FuzzValues {
             case "exec_id", "ref_exec_id" -> odd ? any(ODD_NAMES) : "E" + random.nextInt(60);
             case "kind" -> any("stock", "bond", "future", "call", "put", "fx", "index");
             case "settles" -> any("am", "pm");
+            case "style" -> any("american", "european");
             case "method" -> any("rules", "portfolio");
             case "side" -> any("buy", "sell");
             case "sequence", "fill_sequence", "position" -> odd ? any(ODD_WHOLES) : "" + random.nextInt(3000);
@@ -100,7 +101,8 @@ final class FuzzValues {
                 odd ? any(ODD_PRICES) : "" + random.nextInt(-9, 10);
             case "trade_date" -> odd ? oddDate() : day(-random.nextInt(3));
             case "expiry" -> odd ? oddDate() : day(any(rolls ? List.of(30, 400) : List.of(-1, 0, 1, 30, 400)));
-            case "time", "fill_time", "effective", "ex_time", "as_of", "stated_at" -> time(odd);
+            case "time", "good_until", "expires_at", "fill_time", "effective", "ex_time", "as_of", "stated_at" ->
+                time(odd);
             case "leverage", "house_multiplier" -> odd ? any(ODD_RATES) : any("1", "2", "1.5");
             default -> odd ? any(ODD_RATES) : any("0.05", "0.15", "0.3");
         };

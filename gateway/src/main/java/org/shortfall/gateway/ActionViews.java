@@ -87,6 +87,7 @@ public final class ActionViews {
                 .withDecimal("market_price", standing.marketPrice())
                 .with("operator", standing.override().operator())
                 .with("reason", standing.override().reason())
-                .with("time", Times.toInstant(standing.override().timeNs()));
+                .with("time", Times.toInstant(standing.override().timeNs()))
+                .with("good_until", InputViews.goodUntil(standing.override().goodUntilNs()));
     }
 }

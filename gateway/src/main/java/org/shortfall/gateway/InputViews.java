@@ -1,6 +1,8 @@
 package org.shortfall.gateway;
 
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -29,7 +31,12 @@ final class InputViews {
     static JsonObject tick(Tick tick) {
         return Json.object("instrument", tick.instrument())
                 .withDecimal("price", tick.price())
-                .with("time", Times.toInstant(tick.timeNs()));
+                .with("time", Times.toInstant(tick.timeNs()))
+                .with("good_until", goodUntil(tick.goodUntilNs()));
+    }
+
+    static @Nullable Instant goodUntil(@Nullable Long timeNs) {
+        return timeNs == null || timeNs == 0 ? null : Times.toInstant(timeNs);
     }
 
     static JsonObject scenarios(Scenarios vector) {
@@ -76,7 +83,8 @@ final class InputViews {
                 .with("settles", risk.settles())
                 .with("style", risk.style())
                 .with("expires_at", risk.expiresAtNs() == null ? null : Times.toInstant(risk.expiresAtNs()))
-                .withDecimal("max_quiet", risk.maxQuietDays());
+                .withDecimal("max_quiet", risk.maxQuietDays())
+                .with("good_until", goodUntil(risk.goodUntilNs()));
     }
 
     /** Only a new option waits in suspense as a change, and its underlying decides the terms that are left out. */

@@ -146,7 +146,7 @@ class ConsoleTest {
 
         post(
                 "instruments",
-                "{'instrument':'CL','kind':'future','price':'70','multiplier':1000,'contract_margin':'6000','feed':'manual'}");
+                "{'instrument':'CL','kind':'future','price':'70','multiplier':1000,'contract_margin':'6000','feed':'manual','good_until':'2099-01-01T00:00:00Z'}");
         post("accounts", "{'complete':true,'account':'oil','cash':'10000'}");
         post("fills", "{'source':'oil','sequence':1,'account':'oil','instrument':'CL','quantity':1,'price':'70'}");
         browser.submit(SEARCH, "oil");
@@ -274,7 +274,10 @@ class ConsoleTest {
                         "return document.querySelectorAll('.panel :is(b, script, img[src=x])').length"))
                 .isEqualTo(0L);
 
-        post("instruments", "{'instrument':'%s','kind':'stock','price':'1','feed':'manual'}".formatted(unknown));
+        post(
+                "instruments",
+                "{'instrument':'%s','kind':'stock','price':'1','feed':'manual','good_until':'2099-01-01T00:00:00Z'}"
+                        .formatted(unknown));
         browser.sees(".flag.incomplete");
         browser.seesPart("#positions", unknown);
     }
@@ -384,15 +387,21 @@ class ConsoleTest {
 
     @Test
     void anOverriddenPriceIsFlaggedUntilItIsReleased() throws Exception {
-        post("instruments", "{'instrument':'ODD','kind':'stock','price':'10','feed':'manual'}");
+        post(
+                "instruments",
+                "{'instrument':'ODD','kind':'stock','price':'10','feed':'manual','good_until':'2099-01-01T00:00:00Z'}");
         account("odd-holder", "-1000", "ODD", 100);
         watch("odd-");
         browser.sees(NAMES, "odd-holder");
         browser.find(ROWS).click();
-        post("overrides", "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print'}");
+        post(
+                "overrides",
+                "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print','good_until':'2099-01-01T00:00:00Z'}");
         browser.sees("#account-outcome", "400.00");
         browser.sees(".flag.overridden", "OVERRIDDEN: 1 PRICE", "OVERRIDDEN", "OVERRIDDEN");
-        post("overrides", "{'instrument':'DESK','price':'50','operator':'kim','reason':'not held here'}");
+        post(
+                "overrides",
+                "{'instrument':'DESK','price':'50','operator':'kim','reason':'not held here','good_until':'2099-01-01T00:00:00Z'}");
         browser.sees(
                 "#account-reasons li",
                 "ODD is overridden at 8.00, and the market's price is 10.00 (kim: bad print)."
@@ -505,11 +514,13 @@ class ConsoleTest {
     @Test
     @Order(Integer.MAX_VALUE)
     void aLostShardMakesTheListPartialAndACutOffSiteOffersTheOthers() throws Exception {
-        post("instruments", "{'instrument':'HALF','kind':'stock','price':'10','feed':'manual'}");
+        post(
+                "instruments",
+                "{'instrument':'HALF','kind':'stock','price':'10','feed':'manual','good_until':'2099-01-01T00:00:00Z'}");
         post("accounts", rows(20, "{'complete':true,'account':'half-%d'}"));
         post("positions", rows(20, "{'account':'half-%d','instrument':'HALF','quantity':1}"));
-        post("marks", "{'instrument':'HALF','price':'10'}");
-        post("marks", "{'instrument':'HALF','price':'1010'}");
+        post("marks", "{'instrument':'HALF','price':'10','good_until':'2099-01-01T00:00:00Z'}");
+        post("marks", "{'instrument':'HALF','price':'1010','good_until':'2099-01-01T00:00:00Z'}");
         long served = IntStream.rangeClosed(1, 20)
                 .filter(i -> cluster.folder.config().shardOf("half-" + i) == 1)
                 .count();

@@ -23,7 +23,10 @@ class HandPriceTest {
             cluster.save("/v1/instruments", "[{'instrument':'ELM','kind':'stock','price':'100','feed':'manual'}]");
             cluster.save("/v1/accounts", "[{'complete':true,'account':'A'}]");
             cluster.save("/v1/positions", "[{'account':'A','instrument':'ELM','quantity':10}]");
-            cluster.save("/v1/marks", "[{'instrument':'ELM','price':'101','time':'%s'}]".formatted(time));
+            cluster.save(
+                    "/v1/marks",
+                    "[{'instrument':'ELM','price':'101','time':'%s','good_until':'2099-01-01T00:00:00Z'}]"
+                            .formatted(time));
             while (!cluster.read("/v1/accounts/A").findValuesAsText("reason").contains("hand_price")) {
                 Thread.sleep(10);
             }

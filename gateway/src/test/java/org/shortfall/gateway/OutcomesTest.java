@@ -43,6 +43,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
 
 /** Whatever the route or the form of the call, a failure as invalid or overloaded has changed nothing. */
@@ -280,6 +281,7 @@ class OutcomesTest {
             own.submitAll(List.of(
                             Instrument.stock("ELM", 100 * Decimals.ONE)
                                     .withFeed("manual")
+                                    .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE))
                                     .withMultiplier(Multiplier.parse("10"))
                                     .statedAt(Instant.now()),
                             fill("A")))

@@ -147,7 +147,9 @@ class MarkGateTest {
         assertThat(market.desk.listing("CLOSED").mark()).isEqualTo(Desk.price("34.5"));
         assertThat(holders)
                 .allSatisfy(holder -> assertThat(feed.staleness(holder)).containsExactly(OLD_PRICE));
-        market.tick("HAND=36 CLOSED=36");
+        for (String stock : List.of("HAND", "CLOSED")) {
+            market.save(new Tick(stock, Desk.price("36"), ++market.nowS * SECOND).goodUntil(Long.MAX_VALUE));
+        }
         assertThat(holders)
                 .allSatisfy(holder -> assertThat(feed.staleness(holder)).isEmpty());
     }
@@ -160,7 +162,7 @@ class MarkGateTest {
         feed.play("1");
         assertThat(feed.staleness(holder)).containsExactly(OLD_PRICE);
 
-        market.define("X price=501");
+        market.define("X price=501 good_until=" + (market.nowS + 60));
         assertThat(feed.staleness(holder)).isEmpty();
     }
 
@@ -188,7 +190,8 @@ class MarkGateTest {
     void anOverrideGrowsOldOnALiveFeedToo() {
         String holder = market.open("rules", "X=10");
         feed.play("X=500");
-        market.save(new PriceOverride("X", Desk.price("490"), "kim", "halted", market.nowS * SECOND));
+        market.save(new PriceOverride("X", Desk.price("490"), "kim", "halted", market.nowS * SECOND)
+                .goodUntil((market.nowS + 345_600) * SECOND));
         feed.play("259200; X=501");
         assertThat(feed.staleness(holder)).isEmpty();
 

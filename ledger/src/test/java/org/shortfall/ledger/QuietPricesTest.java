@@ -7,10 +7,12 @@ import static org.shortfall.ledger.Desk.price;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
@@ -48,15 +50,57 @@ class QuietPricesTest {
         assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a dropped bond or option is not doubted while its publisher names it",
-            withExceptions = AssertionError.class)
-    void soIsOneOfABond() {
-        market = new PortfolioDesk("X kind=bond price=100 multiplier=0.01");
+    @ParameterizedTest
+    @CsvSource({
+        "X kind=bond price=100 multiplier=0.01, 28, false",
+        "X kind=bond price=100 multiplier=0.01, 29, true",
+        "X kind=bond price=100 multiplier=0.01 max_quiet=90, 89, false",
+        "X kind=stock price=100 max_quiet=2, 2, true",
+        "X kind=stock price=100 max_quiet=30, 20, false"
+    })
+    void theLimitIsTheStatedOneOrElseTheKinds(String terms, long days, boolean isQuiet) {
+        market = new PortfolioDesk(terms);
         holder = market.open("rules", "X=10");
-        name(30);
-        assertThat(causes()).isNotEmpty();
+        name(days);
+        assertThat(causes()).isEqualTo(isQuiet ? List.of(Reason.Cause.QUIET_PRICE) : List.of());
+    }
+
+    @Test
+    void aDroppedOptionIsDoubtedFromTheUpgradeOn() {
+        market = new PortfolioDesk(
+                Version.V5,
+                "2027-02-19",
+                "X kind=stock price=100",
+                "C kind=call price=5 underlying=X strike=100 expiry=2028-01-21");
+        holder = market.open("rules", "C=1");
+        FeedDesk feed = new FeedDesk(market);
+        feed.play("X=100 C=5; " + 29 * 86_400 + "; X=100");
+        assertThat(causes()).isEmpty();
+
+        market.desk.rig.apply(new Activation(Version.V6));
+
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
+        feed.play("C=5");
+        assertThat(causes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLimitUnderADayRunsOutOnTheMinuteAfterTheLatestTick(boolean restarts) {
+        market.define("X max_quiet=0.125");
+        name(0);
+        market.waitHours(2);
+        name(0);
+        market.waitHours(2.99);
+        assertThat(causes()).isEmpty();
+        if (restarts) {
+            market.desk.restart();
+        }
+        market.waitHours(0.02);
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
+
+        market.define("X max_quiet=1");
+        assertThat(causes()).isEmpty();
     }
 
     private void name(long tickedDaysAgo) {

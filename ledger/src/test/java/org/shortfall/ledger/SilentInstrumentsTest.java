@@ -20,6 +20,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Epoch;
@@ -102,7 +103,7 @@ class SilentInstrumentsTest {
         desk.send(onFeed("X", "lse"));
         mention("main");
         assertThat(staleReasons("A")).containsExactly(neverPriced("lse"));
-        desk.send(onFeed("X", Instrument.MANUAL_FEED));
+        desk.send(onFeed("X", Instrument.MANUAL_FEED).withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)));
         assertThat(staleReasons("A")).isEmpty();
     }
 

@@ -83,7 +83,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 false,
                 "its price came with no time, and may be from either side of a split or a dividend"),
-        OLD_PRICE(Flag.STALE, false, "the price was set by hand over two weekdays ago"),
+        OLD_PRICE(Flag.STALE, false, "the price was set by hand, and states no good_until or is past it"),
         AWAITED_DELIVERY(
                 Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come"),
         BUST_AFTER_STATEMENT(
@@ -142,7 +142,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "a contract that it held was in doubt when it was forgotten: reconcile a later statement"),
-        QUIET_PRICE(Flag.INCOMPLETE, false, "its feed has not priced it for two weeks, and may have dropped it"),
+        QUIET_PRICE(Flag.INCOMPLETE, false, "its feed has not priced it within its max_quiet, and may have dropped it"),
         FUTURE_PRICE(Flag.STALE, false, "the clocks have gone back behind the date of its price: load the price again"),
         NO_EXPIRY(
                 Flag.INCOMPLETE,

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param style an option's
  * @param expiresAtNs when an option or a future stops trading on the day of its expiry
  * @param maxQuietDays how long a feed may go on naming the instrument with no tick, before its price is doubted
+ * @param goodUntilNs until when the opening price of an instrument that is priced by hand counts as fresh
  */
 public record RiskTerms(
         @Nullable String riskClass,
@@ -32,7 +33,10 @@ public record RiskTerms(
         @Added @Nullable SettlementTime settles,
         @Added(since = Version.V6) @Nullable ExerciseStyle style,
         @Added(since = Version.V6) @Nullable Long expiresAtNs,
-        @Added(since = Version.V6) @Nullable Long maxQuietDays) {
+        @Added(since = Version.V6) @Nullable Long maxQuietDays,
+
+        @Added(since = Version.V6, dispensable = true) @Nullable
+        Long goodUntilNs) {
     public static final RiskTerms NONE = new RiskTerms(null, null, null, null, null, null, null);
 
     private static final long LONGEST_QUIET_DAYS = 36_500 * Decimals.ONE;
@@ -47,9 +51,10 @@ public record RiskTerms(
         Limits.decimal("yield", requireNonNullElse(dividendYield, 0L), -Decimals.ONE, Decimals.ONE);
         Limits.whole("expires_at", requireNonNullElse(expiresAtNs, 1L), 1, Long.MAX_VALUE - 1);
         Limits.decimal("max_quiet", requireNonNullElse(maxQuietDays, 1L), 1, LONGEST_QUIET_DAYS);
+        Limits.whole("good_until", requireNonNullElse(goodUntilNs, 1L), 1, Long.MAX_VALUE);
     }
 
-    /** Terms that state no exercise style, time of expiry or limit on a quiet price. */
+    /** Terms that state none of those that version 6 brought. */
     public RiskTerms(
             @Nullable String riskClass,
             @Nullable String group,
@@ -68,6 +73,7 @@ public record RiskTerms(
                 interestRate,
                 dividendYield,
                 settles,
+                null,
                 null,
                 null,
                 null);
@@ -91,12 +97,16 @@ public record RiskTerms(
 
     public static RiskTerms ofContract(
             @Nullable ExerciseStyle style, @Nullable Long expiresAtNs, @Nullable Long maxQuietDays) {
-        return new RiskTerms(null, null, null, null, null, null, null, null, style, expiresAtNs, maxQuietDays);
+        return new RiskTerms(null, null, null, null, null, null, null, null, style, expiresAtNs, maxQuietDays, null);
+    }
+
+    public static RiskTerms ofGoodUntil(@Nullable Long goodUntilNs) {
+        return new RiskTerms(null, null, null, null, null, null, null, null, null, null, null, goodUntilNs);
     }
 
     /** Whether it states any of the terms that {@link RuleChange#CONTRACT_TERMS} brought. */
     public boolean statesContractTerms() {
-        return style != null || expiresAtNs != null || maxQuietDays != null;
+        return style != null || expiresAtNs != null || maxQuietDays != null || goodUntilNs != null;
     }
 
     public static RiskTerms ofClass(String riskClass) {
@@ -116,7 +126,8 @@ public record RiskTerms(
                 either(later.settles, settles),
                 either(later.style, style),
                 either(later.expiresAtNs, expiresAtNs),
-                either(later.maxQuietDays, maxQuietDays));
+                either(later.maxQuietDays, maxQuietDays),
+                either(later.goodUntilNs, goodUntilNs));
     }
 
     /** As it is stored, so that an instrument that states none of these keeps the bytes that it always had. */

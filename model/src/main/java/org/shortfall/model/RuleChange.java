@@ -61,6 +61,10 @@ public enum RuleChange {
             V6,
             "The option model has exercise styles, and a volatility or rates that can't give the mark give way to it or flag the holders."),
     FLOORS_IN_DOLLARS(V6, "A least charge for each share is in dollars, whatever the currency and unit of the quote."),
+    HAND_PRICES_STATE_THEIR_LIFE(V6, "A price that is set by hand is stale unless it is within its stated good_until."),
+    QUIET_LIMITS(
+            V6,
+            "An instrument's max_quiet says how long its feed may leave it unpriced, and bonds and options have one."),
 
     // Price feeds.
     DISPUTED_MARKS(V6, "A mark that an image of its feed contradicts is stale until the next tick."),

@@ -21,6 +21,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Receipt;
@@ -52,7 +53,8 @@ final class DropCopy {
         rising = timeline.chance(0.5);
         simulation.submit(records(List.of(
                 Inputs.account(ACCOUNT, 0),
-                Inputs.instrument(INSTRUMENT, Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED))));
+                Inputs.instrument(INSTRUMENT, Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED)
+                        .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)))));
         timeline.every(10 * Timeline.MS, 20 * Timeline.MS, () -> {
             if (sending) {
                 sendBatch();

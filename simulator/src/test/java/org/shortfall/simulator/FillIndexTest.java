@@ -24,6 +24,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.SettledRange;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
@@ -179,7 +180,8 @@ class FillIndexTest {
         send(
                 scenario.a,
                 Inputs.account("HOLDER", 0),
-                Inputs.instrument("BY-HAND", Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED));
+                Inputs.instrument("BY-HAND", Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED)
+                        .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)));
         for (long first = 0; first < Identities.IN_MEMORY + 2 * OriginalBlock.ROWS; first += BATCH) {
             scenario.simulation.submit(Inputs.fills(LongStream.range(first, first + BATCH)
                     .mapToObj(number -> old(number, 1))

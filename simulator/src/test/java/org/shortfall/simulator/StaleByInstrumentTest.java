@@ -24,6 +24,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -141,7 +142,10 @@ class StaleByInstrumentTest {
     void aMistypedFeedConcernsOnlyHoldersAndOnlyUntilItIsCorrected() {
         Scenario.play(s -> {
             open(s);
-            submit(s, stock("BY-HAND", Instrument.MANUAL_FEED), new OpeningPosition("one", "", "BY-HAND", 1));
+            submit(
+                    s,
+                    stock("BY-HAND", Instrument.MANUAL_FEED).withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)),
+                    new OpeningPosition("one", "", "BY-HAND", 1));
             assertThat(list(s).stale()).isFalse();
 
             submit(s, stock("S1", "qiuet"));

@@ -21,7 +21,7 @@ record HeaderSearch(Layout kind, Columns told) {
     private static final int MAX_TITLE_ROWS = 30;
     private static final Pattern HEADER_RECORD = Pattern.compile("(?i)[#* ]*(?:file ?)?(?:hdr|header)[* ]*");
     private static final Pattern MAY_HOLD_A_DATE =
-            Pattern.compile(".*(?:time|date|as_of|stated_at|effective|expiry|sequence|exec_id|book)");
+            Pattern.compile(".*(?:time|date|as_of|stated_at|good_until|effective|expiry|sequence|exec_id|book)");
     private static final Pattern DATE = Pattern.compile(
             "20[0-9]{2}-?[01][0-9]-?[0-3][0-9](?:[0-9]{6}|[T ].*)?|[0-9]{1,2}[./][0-9]{1,2}[./]20[0-9]{2}"
                     + "|[0-9]{2}[0-3][0-9]{3}|[0-9]{1,2}[- ]?[A-Za-z]{3}[- ]?20[0-9]{2}|[0-9]{1,2}-[A-Za-z]{3}-[0-9]{2}");

@@ -352,6 +352,9 @@ final class QualifiedRow implements Fields {
     public long timeNsOrNow(String column) {
         if (column.equals("fill_time")) {
             return RowTime.in(row, column).timeNs();
+        } else if (column.equals(GOOD_UNTIL)) {
+            return StatedCutOff.of(column, row.dates().read(column, row.cell(column)), row.dates(), false)
+                    .timeNs();
         } else if (column.equals(Stated.COLUMN)) {
             RowTime stated = RowTime.in(row, column);
             return stated.hasTimeOfDay() ? stated.timeNs() : stated.earliestNs();

@@ -45,7 +45,7 @@ const ENDINGS = {
     "If these options are margined like futures, take their premium out of the holders' cash.\n" +
     "Then: shortfall confirm INSTRUMENT --reason TEXT",
   future_price: "Load its price again (shortfall load prices).",
-  old_price: "Load a later price (shortfall load prices).",
+  old_price: "Load a price that says how long it is good for: shortfall load prices FILE --good-until TIME",
   shard_silent: "It ends when the shard serves again.",
 };
 

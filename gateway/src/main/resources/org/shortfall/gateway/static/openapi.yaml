@@ -1042,6 +1042,7 @@ components:
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}
+        good_until: {$ref: "#/components/schemas/GoodUntil"}
     UnbookedReport:
       type: object
       additionalProperties: false
@@ -1085,6 +1086,10 @@ components:
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}
+    GoodUntil:
+      type: string
+      format: date-time
+      description: Until when a price that is set by hand counts as fresh. Without it, the price's holders are stale at once
     StatedAt:
       type: string
       format: date-time
@@ -1152,6 +1157,7 @@ components:
               operator: {$ref: "#/components/schemas/Name"}
               reason: {$ref: "#/components/schemas/Name"}
               time: {type: string, format: date-time}
+              good_until: {$ref: "#/components/schemas/GoodUntil"}
         token: {type: string}
     Mark:
       type: object
@@ -1161,6 +1167,7 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         price: {$ref: "#/components/schemas/Decimal"}
         time: {type: string, format: date-time}
+        good_until: {$ref: "#/components/schemas/GoodUntil"}
     Tick:
       type: object
       additionalProperties: false
@@ -1323,6 +1330,7 @@ components:
         settles: {type: string, enum: [am, pm], description: "Needed for an index option, unless its OSI root implies it"}
         style: {type: string, enum: [american, european]}
         expires_at: {type: string, format: date-time}
+        good_until: {$ref: "#/components/schemas/GoodUntil"}
         max_quiet: {$ref: "#/components/schemas/Decimal"}
         currency: {$ref: "#/components/schemas/Name"}
         feed: {$ref: "#/components/schemas/Name"}

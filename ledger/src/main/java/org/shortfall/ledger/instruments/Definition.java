@@ -242,6 +242,7 @@ public record Definition(
             out.bool(stated.style() != null).bool(stated.style() == ExerciseStyle.EUROPEAN);
             writeOptional(stated.expiresAtNs(), out);
             writeOptional(stated.maxQuietDays(), out);
+            writeOptional(stated.goodUntilNs(), out);
         }
     }
 
@@ -280,7 +281,8 @@ public record Definition(
         }
         boolean statesStyle = in.bool();
         ExerciseStyle style = in.bool() ? ExerciseStyle.EUROPEAN : ExerciseStyle.AMERICAN;
-        return risk.then(RiskTerms.ofContract(statesStyle ? style : null, readOptional(in), readOptional(in)));
+        return risk.then(RiskTerms.ofContract(statesStyle ? style : null, readOptional(in), readOptional(in)))
+                .then(RiskTerms.ofGoodUntil(readOptional(in)));
     }
 
     private static void writeOptional(@Nullable Long value, ByteWriter out) {

@@ -274,6 +274,7 @@ public final class Sections {
         sections.put(Part.FORGOTTEN_NAMES, expired.pastNames.forgotten);
         sections.put(Part.EARLY_FILLS, prices.earlyFills);
         sections.put(Part.MANUAL_PRICES, prices.manual);
+        sections.put(Part.VOUCHED_PRICES, prices.vouched);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);
         sections.put(Part.ANCHORS, repricing);
         sections.put(Part.PRICE_CHAIN, priceChain);

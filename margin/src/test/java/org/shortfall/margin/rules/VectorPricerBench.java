@@ -17,7 +17,8 @@ public final class VectorPricerBench {
 
     public static void main(String[] args) {
         Random random = new Random(1);
-        List<Anchor> anchors = Stream.generate(() -> anchor(random)).limit(OPTIONS).toList();
+        List<Anchor> anchors =
+                Stream.generate(() -> anchor(random)).limit(OPTIONS).toList();
         VectorPricer pricer = new VectorPricer();
         long[] ns = new long[ROUNDS];
         for (int round = 0; round < ROUNDS; round++) {

@@ -120,7 +120,8 @@ final class ActionRows {
                 row.name("operator"),
                 row.name("reason"),
                 givenNs(row),
-                !row.has(Stated.COLUMN));
+                !row.has(Stated.COLUMN),
+                row.goodUntilNs());
     }
 
     static PriceConfirmation confirmation(Fields row) {

@@ -22,6 +22,8 @@ import org.shortfall.model.UnknownTime;
 
 /** One row's values, by column name and type. A method that takes a default allows an absent or empty value. */
 public interface Fields {
+    String GOOD_UNTIL = "good_until";
+
     boolean has(String column);
 
     String name(String column);
@@ -51,6 +53,11 @@ public interface Fields {
     /** A column that holds a date or a time. A date alone means its noon, which lies between two days' cut-offs in most zones. */
     default long timeNsOrNoon(String column) {
         return Times.noonNs(Objects.requireNonNull(dateOrNull(column)), ZoneOffset.UTC);
+    }
+
+    /** Until when the row's price is vouched for, or zero if it does not say. */
+    default long goodUntilNs() {
+        return has(GOOD_UNTIL) ? timeNsOrNow(GOOD_UNTIL) : 0;
     }
 
     /** How early a row that has no time may be from: the start of its date, or else zero. */

@@ -64,7 +64,8 @@ final class Inputs {
                         stated(row, "settles", column -> row.choice(column, SettlementTime.values())),
                         stated(row, "style", column -> row.choice(column, ExerciseStyle.values())),
                         stated(row, "expires_at", row::timeNsOrNow),
-                        stated(row, "max_quiet", column -> Decimals.of(column, row.count(column)))),
+                        stated(row, "max_quiet", column -> Decimals.of(column, row.count(column))),
+                        stated(row, Fields.GOOD_UNTIL, row::timeNsOrNow)),
                 row.statedAtNs());
     }
 
@@ -142,7 +143,7 @@ final class Inputs {
         if (tick.timeNs() > row.nowNs()) {
             throw new InvalidInputException("time " + Times.toInstant(tick.timeNs()) + " is in the future");
         }
-        return tick;
+        return tick.goodUntil(row.goodUntilNs());
     }
 
     private static <T> @Nullable T stated(Fields row, String column, Function<String, T> read) {

@@ -13,7 +13,7 @@ public enum RowKind implements Layout {
             "kind price multiplier underlying strike expiry contract_margin long_rate short_rate option_rate move_down move_up"
                     + " liquid_quantity addon_rate max_move currency feed deliverable"
                     + " leverage class group offset spread_margin volatility interest_rate yield settles style"
-                    + " expires_at max_quiet stated_at"),
+                    + " expires_at max_quiet good_until stated_at"),
     SCENARIOS(
             Inputs::scenarios,
             "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5",
@@ -44,13 +44,13 @@ public enum RowKind implements Layout {
     EXERCISES(ActionRows::exercise, "source sequence account instrument quantity", "book time"),
     ASSIGNMENTS(ActionRows::assignment, "source sequence account instrument quantity", "book time"),
     EXPIRIES(ActionRows::expiry, "instrument price", "underlying_price"),
-    OVERRIDES(ActionRows::override, "instrument price operator reason", "stated_at"),
+    OVERRIDES(ActionRows::override, "instrument price operator reason", "stated_at good_until"),
     RELEASES(ActionRows::release, "instrument operator reason", "stated_at"),
     UNBOOKED_REPORTS(DoubtRows::unbooked, "source cause", "trade_date exec_id account side instrument"),
     DISMISSALS(DoubtRows::dismissal, "operator reason", "account position terms scenarios gap"),
     BOOKINGS(DoubtRows::booking, "account position operator reason", ""),
     CONFIRMATIONS(ActionRows::confirmation, "instrument operator reason", "stated_at"),
-    PRICES(Inputs::tick, "instrument price", "time");
+    PRICES(Inputs::tick, "instrument price", "time good_until");
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
     private final Function<Fields, Input> reader;

@@ -27,6 +27,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
@@ -205,7 +206,9 @@ public final class StagedDoubt {
 
     /** A future, as that can both be misprinted and expire. */
     private static Instrument terms(String instrument, String feed) {
-        return Instrument.future(instrument, PRICE, 1, 10 * Decimals.ONE).withFeed(feed);
+        return Instrument.future(instrument, PRICE, 1, 10 * Decimals.ONE)
+                .withFeed(feed)
+                .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE));
     }
 
     private static String nameIn(int shard, String prefix, ClusterConfig cluster) {

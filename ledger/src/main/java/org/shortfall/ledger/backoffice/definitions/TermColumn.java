@@ -50,7 +50,8 @@ public enum TermColumn {
     SETTLES(row -> row.risk().settles()),
     STYLE(row -> row.risk().style()),
     EXPIRES_AT(row -> row.risk().expiresAtNs()),
-    MAX_QUIET(row -> row.risk().maxQuietDays());
+    MAX_QUIET(row -> row.risk().maxQuietDays()),
+    GOOD_UNTIL(row -> row.risk().goodUntilNs());
 
     private static final TermColumn[] ALL = values();
 
@@ -124,7 +125,8 @@ public enum TermColumn {
                         SETTLES.ifIn(kept, risk.settles()),
                         STYLE.ifIn(kept, risk.style()),
                         EXPIRES_AT.ifIn(kept, risk.expiresAtNs()),
-                        MAX_QUIET.ifIn(kept, risk.maxQuietDays())));
+                        MAX_QUIET.ifIn(kept, risk.maxQuietDays()),
+                        GOOD_UNTIL.ifIn(kept, risk.goodUntilNs())));
     }
 
     /** Null for an empty cell. */

@@ -106,6 +106,7 @@ public final class Actions {
         if (standing != null
                 && (old.mark(0) == next.mark(0)
                         || (standing.price() == override.price() && state.versions.has(RuleChange.ONE_GATE_FOR_MARKS)))
+                && standing.goodUntilNs() == override.goodUntilNs()
                 && standing.operator().equals(override.operator())
                 && standing.reason().equals(override.reason())) {
             return Verdict.DUPLICATE;

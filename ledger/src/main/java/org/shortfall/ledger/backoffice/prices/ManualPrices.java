@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.prices;
 
-import java.time.DayOfWeek;
-import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.actions.Adjustment;
@@ -10,7 +8,7 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.ledger.instruments.InstrumentTable;
-import org.shortfall.ledger.instruments.JournalDays;
+import org.shortfall.ledger.legacy.HandPriceLife;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.ledger.snapshot.Section;
@@ -18,26 +16,26 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
 /**
- * Dates prices, and tells the holders of each that was set by hand: first its date, and once it is old by the journal's time, a doubt. These follow
- * from that time and the prices' dates alone, so it does not matter when a replica looks, as long as it looks in time.
+ * Dates prices, and tells the holders of each that was set by hand: first its date, and once nobody {@linkplain VouchedPrices vouches} for it, a doubt. These follow
+ * from the journal's time and the prices' times alone, so it does not matter when a replica looks, as long as it looks in time.
  */
 public final class ManualPrices implements Section {
-    /** A close lasts until the next but one is due, as the day between may be a holiday. */
-    private static final long LIFE_ON_WEEKDAYS_NS = TimeUnit.DAYS.toNanos(2);
-
-    private static final long LIFE_BEFORE_VERSION_5_NS = TimeUnit.DAYS.toNanos(4);
-
     /** Time enough to load prices and read what comes of them. */
     private static final long JUST_SET_NS = TimeUnit.MINUTES.toNanos(5);
 
-    /** Prices grow old on the minute, so that a file of them costs one search and not one each. */
+    /** Prices are noted on the minute, so that a file of them costs one search and not one each. */
     private static final long STEP_NS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A price turns stale on the second, and never later than was stated. */
+    private static final long LIFE_STEP_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** Leaves room to add to a date. */
     private static final long LATEST_NS = Long.MAX_VALUE / 2;
@@ -72,6 +70,12 @@ public final class ManualPrices implements Section {
                         openedNs.set(id, 0, UNKNOWN_NS);
                     }
                     follow(id);
+                }));
+        state.versions.onActivation(
+                RuleChange.HAND_PRICES_STATE_THEIR_LIFE,
+                () -> manual.stream().forEach(id -> {
+                    state.prices.vouched.keepStored(id, pricedNs -> earlierEndOfLifeNs(Version.V5, pricedNs));
+                    review(id);
                 }));
     }
 
@@ -112,9 +116,15 @@ public final class ManualPrices implements Section {
     /** The date of the mark in force, or zero if it has none yet. */
     long pricedNs(int id) {
         Adjustment adjustment = state.adjustments.has(id) ? state.adjustments.of(id) : Adjustment.NONE;
-        if (adjustment.override() != null) {
-            return adjustment.override().timeNs();
-        }
+        return adjustment.override() != null ? adjustment.override().timeNs() : marketPricedNs(id, adjustment);
+    }
+
+    /** The same for the price that an override may stand in for. */
+    long marketPricedNs(int id) {
+        return marketPricedNs(id, state.adjustments.of(id));
+    }
+
+    private long marketPricedNs(int id, Adjustment adjustment) {
         long timeNs = instruments.latestTick(id).timeNs();
         if (adjustment.splits() != null && hasOneGate()) {
             timeNs = beforeDividends(id, adjustment.splits(), timeNs);
@@ -178,6 +188,22 @@ public final class ManualPrices implements Section {
         return isManual;
     }
 
+    /** Takes the {@code good_until} of a tick that stands. Returns whether the instrument's latest price is now good for longer. */
+    boolean vouch(int id, Tick tick) {
+        boolean isLonger = statesLife()
+                && instruments.isListed(id)
+                && !isOpeningPrice(id)
+                && state.prices.vouched.extend(id, tick.timeNs(), tick.goodUntilNs());
+        if (isLonger) {
+            ticked(id);
+        }
+        return isLonger;
+    }
+
+    private boolean statesLife() {
+        return state.versions.has(RuleChange.HAND_PRICES_STATE_THEIR_LIFE);
+    }
+
     void ticked(int id) {
         if (id >= 0 && manual.get(id)) {
             review(id);
@@ -210,28 +236,45 @@ public final class ManualPrices implements Section {
 
     /** Whether time alone may have changed what the holders are told. To tell them again could change its wording. */
     private boolean isDue(int id) {
-        return !old.get(id) && (!noted.get(id) || hasCome(endOfLifeNs(Math.min(pricedNs(id), LATEST_NS))));
+        return !old.get(id) && (!noted.get(id) || isOld(id));
     }
 
     private void review(int id) {
         boolean isOpeningPrice = state.adjustments.of(id).override() == null && isOpeningPrice(id);
         long pricedNs = pricedNs(id);
-        if (isOpeningPrice && pricedNs == 0) {
+        if (isOpeningPrice && pricedNs == 0 && !statesLife()) {
             end(id);
-        } else if (hasCome(endOfLifeNs(Math.min(pricedNs, LATEST_NS)))) {
+        } else if (isOld(id)) {
             tell(id, Reason.Cause.OLD_PRICE, pricedNs);
         } else if (state.versions.has(RuleChange.HAND_PRICES_ARE_DATED)
                 && state.names.instruments().survives(id)
-                && hasCome(Math.min(pricedNs, LATEST_NS) + JUST_SET_NS)) {
+                && !(isOpeningPrice && pricedNs == 0)
+                && hasCome(onTheMinute(Math.min(pricedNs, LATEST_NS) + JUST_SET_NS))) {
             tell(id, Reason.Cause.HAND_PRICE, pricedNs);
         } else {
             end(id);
         }
     }
 
+    private boolean isOld(int id) {
+        if (!statesLife()) {
+            return hasCome(earlierEndOfLifeNs(state.versions.active(), pricedNs(id)));
+        }
+        // On an idle shard the latest epoch may be from long before this input.
+        long untilNs = state.prices.vouched.untilNs(id) / LIFE_STEP_NS * LIFE_STEP_NS;
+        return untilNs <= state.calendar.bodyNs() || hasCome(untilNs);
+    }
+
+    private static long earlierEndOfLifeNs(Version version, long pricedNs) {
+        return onTheMinute(HandPriceLife.endNs(version, Math.min(pricedNs, LATEST_NS)));
+    }
+
+    private static long onTheMinute(long timeNs) {
+        return Math.ceilDiv(timeNs, STEP_NS) * STEP_NS;
+    }
+
     /** If it has not, there will be a review when it does. */
-    private boolean hasCome(long timeNs) {
-        long dueNs = Math.ceilDiv(timeNs, STEP_NS) * STEP_NS;
+    private boolean hasCome(long dueNs) {
         if (state.calendar.nowNs() < dueNs) {
             nextReviewNs = Math.min(nextReviewNs, dueNs);
         }
@@ -248,23 +291,6 @@ public final class ManualPrices implements Section {
                 hasOneGate() && pricedNs <= UNKNOWN_NS
                         ? Phrase.NONE
                         : Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
-    }
-
-    private long endOfLifeNs(long pricedNs) {
-        if (!state.versions.has(RuleChange.TWO_WEEKDAYS_BY_HAND)) {
-            return pricedNs + LIFE_BEFORE_VERSION_5_NS;
-        }
-        long timeNs = pricedNs;
-        for (long leftNs = LIFE_ON_WEEKDAYS_NS; leftNs > 0; ) {
-            long day = JournalDays.dayAt(timeNs);
-            long restNs = JournalDays.startNs(day + 1) - timeNs;
-            if (LocalDate.ofEpochDay(day).getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0) {
-                restNs = Math.min(restNs, leftNs);
-                leftNs -= restNs;
-            }
-            timeNs += restNs;
-        }
-        return timeNs;
     }
 
     private void end(int id) {

@@ -39,6 +39,7 @@ public final class PriceDoubts {
     public final Confirmations confirmations;
     public final EarlyFills earlyFills;
     public final ManualPrices manual;
+    public final VouchedPrices vouched;
     public final QuietPrices quiet;
     public final PricesAhead ahead;
     public final Lapses lapses;
@@ -61,6 +62,7 @@ public final class PriceDoubts {
         options = new SuspectOptions(state, jumps, lagging);
         confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
+        vouched = new VouchedPrices(state);
         manual = new ManualPrices(state);
         quiet = new QuietPrices(state);
         ahead = new PricesAhead(state);
@@ -132,6 +134,7 @@ public final class PriceDoubts {
         unquoted.clear(id);
         contradictedRates.clear(id);
         manual.forget(id);
+        vouched.forget(id);
         quiet.forget(id);
         ahead.forget(id);
         history.clear(id);

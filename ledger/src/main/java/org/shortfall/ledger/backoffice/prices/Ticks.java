@@ -134,6 +134,11 @@ public final class Ticks {
                             .formatted(tick.instrument(), Times.toInstant(tick.timeNs())));
         }
         Verdict verdict = state.prices.lapses.around(id, tick.timeNs(), () -> takeAndLower(tick));
+        if (tick.goodUntilNs() != 0 && verdict.holds() && !names.isOfBoughtStock(tick.instrument())) {
+            // The same price may come again only to say how long it is good for.
+            int priced = names.idAt(tick.instrument(), tick.timeNs());
+            verdict = state.prices.manual.vouch(priced, tick) ? Verdict.SAVED : verdict;
+        }
         return verdict.equals(Verdict.DUPLICATE) && state.versions.has(RuleChange.SUPERSEDED_PRICES)
                 ? duplicateOrSuperseded(tick)
                 : verdict;

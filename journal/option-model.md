@@ -1,0 +1,57 @@
+# The option model must reproduce the mark
+
+## The problem
+
+Trials with public option chains found three wrong requirements that raised no flag.
+
+| Case | Version 5 | Right |
+|---|---|---|
+| A fund of 6,000,000, hedged by index puts that trade under their intrinsic value | 375 | 134,059.63 |
+| 100 short puts marked at 3.37, with a vendor's failed volatility of 0.001 | 3,750 | 48,617.87 |
+| A million shares short at 55p, quoted in pence; in pounds | 206,250; 3,125,000 | 2,500,000 |
+
+The first two have one cause: nothing compared the model's value with the mark. The right figures were worked out separately with mpmath, to 40 digits.
+With a European style, the four published OCC cases that hold an index put went from errors of 6% to 33% to errors of 0.4% to 2.1%.
+
+## What gives way
+
+One mark can fix one unknown. `Calibration` tries the stated volatility and rates, then an implied volatility, then no rates.
+
+| Option | Verdict |
+|---|---|
+| Refuse a volatility when it is loaded | The mark moves afterwards, and may not have come yet |
+| Flag every stated volatility that misses | It would price options on the `ledger` thread at each mark, and a daily volatility misses on an ordinary day |
+| Clamp the stated time value to a band around the mark's | It has no jump, but a band in price lets 0.001 stand for any cheap option |
+| Use the stated volatility only if one within a tenth gives the mark | Chosen |
+| Imply the forward price of a European option that is under its bound | It leaves no volatility, which is the original error. The holders are flagged instead |
+| Flag every index option whose index states no rate | It is the only full cure for missing rates, but would flag every such book and the benchmark. Only a mark with no time value is flagged |
+
+This has a cost. A stated volatility used to keep a seldom-quoted option's charge right through a large move. The model can't tell an old mark from a wrong volatility, so
+the old mark now wins, and its sellers get `unquoted_option`. Their equity was wrong in that case anyway.
+
+A supplied vector is not limited by the option's value, as it would then change with each of the option's ticks.
+
+## The pricer
+
+Log, exp and the normal tail are fixed polynomials, from the scalar twin of the prototype for a SIMD engine. `Distribution` and `Payoff` are the definition.
+`CurveBatch` runs the same functions in columns, and `CalibrationTest.theBitsNeverChange` pins the bits. A SIMD pricer has only to replace `CurveBatch`'s loops.
+
+| On four cores of a busy AMD EPYC | 0.5.0 | Now |
+|---|---|---|
+| `VectorPricerBench`, ns a vector: best of 200 rounds, in three runs | 486; 492; 484 | 288; 289; 287 |
+| The same, median | 609; 585; 655 | 403; 463; 403 |
+Version 5's pricer lost its batched form, so a shard prices about half as fast until its upgrade is complete.
+
+## Dollar floors
+
+A floor is converted at each epoch's rate, so a currency's tick must reach every stock and option that is quoted in it. Such a stock is charged again as if it had ticked, and an option as if it had
+a new vector. Their lists take the engine's general path, which is slower and was not timed. Instruments in dollars keep the quick one.
+Converting once a day would have been cheaper, but two equal positions would then have differed by the currency of their quotes.
+
+## How long a price counts
+
+Two weekdays for a price by hand was a guess, and so was never doubting a quiet bond. The sender now states `good_until`, and an instrument may state `max_quiet`.
+
+- A `good_until` is stored beside its price's time, so a later price can't inherit it. For an opening price it is a term, as that price is one.
+- The earlier objection still holds for a firm that states nothing: one held price by hand makes its firm-wide lists stale. The reason names the price and the missing column.
+- The default for bonds and options is 28 days. A shorter one would flag an ordinary bond book, and no data was at hand to choose it by.
