@@ -11,7 +11,7 @@ end with the figures of `ModelTrades` and no flag. An unruly one must leave each
 | `Numbering` and `Sessions` alone | Quick, but most of what it found lies between them, in `Forerunners` and `Link` |
 | **A `Scheduler` for the session's time and threads** | Chosen. A seed takes about 50 ms. The sockets and the Java client are stand-ins |
 
-A look-up ends a stalled shard's outage, since a batch blocks on it. There is one copy of the session, and it is never dialled. [Spreads](spreads-across-nodes.md) have a play of their own.
+A look-up ends a stalled shard's outage, since a batch blocks on it. The session has [one copy or two](declared-sessions.md), and is never dialled. [Spreads](spreads-across-nodes.md) have a play of their own.
 
 ## What the model leaves out
 
