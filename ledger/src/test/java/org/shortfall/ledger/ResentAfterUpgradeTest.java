@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
@@ -104,18 +103,7 @@ class ResentAfterUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an action that was refused before version 5 flags nobody until it is sent again",
-            withExceptions = AssertionError.class)
-    void aRefusedDividendFlagsItsHolders() {
-        desk.send(new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND));
-        upgrade();
-
-        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
-    }
-
-    @Test
-    void itDoesOnceItIsSentAgain() {
+    void aRefusedDividendFlagsItsHoldersOnceItIsSentAgain() {
         Dividend dividend = new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND);
         assertThat(desk.send(dividend)).isEqualTo(REFUSED);
         upgrade();

@@ -11,8 +11,10 @@ import java.time.LocalDate;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
@@ -20,7 +22,7 @@ import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 
-/** Release 0.4.0 rejected a venue's only report, and an operator booked its trade by hand. The venue sends it again after the upgrade. */
+/** The steps that {@code --upgrade} asks for make up for what release 0.4.0 did not record. */
 class UpgradeFromVersion4Test {
     private static final LocalDate DAY = LocalDate.EPOCH;
     private static final long TRADED_AT_S = 100;
@@ -28,7 +30,7 @@ class UpgradeFromVersion4Test {
     private final Desk desk = new Desk(Version.V4, stock("X", 50), account("A", 0));
 
     @Test
-    void theReportFlagsItsAccountThoughTheShardHadNoExecution() {
+    void aResentReportThatWasBookedByHandIsFlaggedThoughTheShardHadNoExecution() {
         bookByHand("E1");
         upgrade();
 
@@ -47,6 +49,18 @@ class UpgradeFromVersion4Test {
 
         assertThat(desk.quantity("A", "X")).isEqualTo(10);
         assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.SUSPENSE);
+    }
+
+    @Test
+    void anActionThatWasRefusedFlagsItsHoldersWhenTheActionsAreLoadedAgain() {
+        desk.fill("A", "X", 10, "50", 10);
+        Dividend tooLarge = new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND);
+        assertThat(desk.send(tooLarge)).isEqualTo(Outcome.REFUSED);
+        upgrade();
+
+        desk.send(tooLarge);
+
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
     }
 
     private void bookByHand(String execId) {
