@@ -68,6 +68,12 @@ final class CsvOptions {
     private boolean raggedRows;
 
     @Option(
+            names = "--monthly-options",
+            description =
+                    "An option whose expiry is only a month is that month's standard one, and never a weekly one.")
+    private boolean monthlyOptions;
+
+    @Option(
             names = "--column",
             paramLabel = "OURS=THEIRS",
             description = "Read one of the file's columns as one of ours, such as quantity=Qty.")
@@ -131,7 +137,8 @@ final class CsvOptions {
     }
 
     Spelling spelling() {
-        return new Spelling(decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds, raggedRows);
+        return new Spelling(
+                decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds, raggedRows, monthlyOptions);
     }
 
     CsvTable open(Path file, Layout layout, ShortfallClient cluster) {

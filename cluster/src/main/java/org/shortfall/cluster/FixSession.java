@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -294,7 +295,21 @@ public record FixSession(
         return new FixSession(source, fixVersion, senderCompId, DEFAULT_TARGET, null, null, null, null, null);
     }
 
+    /** One session would book a spread's summary, and another its legs. */
+    private static void requireOneSpreadForm(List<FixSession> sessions) {
+        Map<String, Boolean> booksSummaries = new HashMap<>();
+        for (FixSession session : sessions) {
+            boolean own = session.spreadForm().equals(Optional.of(SpreadForm.SUMMARIES));
+            Checks.require(
+                    booksSummaries.computeIfAbsent(session.source, _ -> own) == own,
+                    "either every FIX session of source " + session.source
+                            + " or none must say spreads = \"summaries\":"
+                            + " say \"both\" if one carries the legs and another the summaries");
+        }
+    }
+
     static void requireDistinct(List<FixSession> sessions) {
+        requireOneSpreadForm(sessions);
         Set<String> seen = new HashSet<>();
         for (FixSession session : sessions) {
             String label = "the FIX session from " + session.senderCompId + " to " + session.targetCompId;

@@ -50,10 +50,7 @@ final class DropCopy implements AutoCloseable {
         SessionID id = EngineSettings.idOf(config);
         SequenceStore numbers = new SequenceStore(file, () -> counts.add(config, Incident.FILE_FAULT));
         store = numbers;
-        Greeter application = new Greeter(fields, () -> {
-            booker.takeUp();
-            receiver().onLoggedOn();
-        });
+        Greeter application = new Greeter(fields, () -> receiver().onLoggedOn());
         engine = new EngineSession(
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));

@@ -12,13 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.ModelTrades.Report;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.Account;
@@ -39,10 +38,10 @@ class AnySpreadTest {
     @MethodSource("seeds")
     void aFailoverAtAnyPointLeavesExactFiguresAndOnlyTheFlagsThatTheManualSays(long seed) {
         Timeline time = new Timeline(seed);
-        ModelSpreads trades = new ModelSpreads(time, TRADERS);
+        ModelSpreads trades = new ModelSpreads(time, TRADERS, reportsLegs(seed));
         List<String> messages = messagesOf(trades, time, 20);
         for (int inputs = 0; ; inputs++) {
-            try (Play play = new Play(new Timeline(1000 * seed + inputs))) {
+            try (Play play = new Play(new Timeline(1000 * seed + inputs), reportsLegs(seed))) {
                 boolean hasDied = play.book(messages, inputs);
                 play.check(trades, "after a death at input %d of %s".formatted(inputs, messages));
                 if (!hasDied) {
@@ -56,12 +55,16 @@ class AnySpreadTest {
     @MethodSource("moreSeeds")
     void soDoesASecondCopyThatBooksBetweenAnyTwoLookUpsOfTheFirst(long seed) {
         Timeline time = new Timeline(seed);
-        ModelSpreads trades = new ModelSpreads(time, TRADERS);
+        ModelSpreads trades = new ModelSpreads(time, TRADERS, reportsLegs(seed));
         List<String> messages = messagesOf(trades, time, 60);
-        try (Play play = new Play(time)) {
+        try (Play play = new Play(time, reportsLegs(seed))) {
             play.bookTwoCopies(messages);
             play.check(trades, "with two copies of " + messages);
         }
+    }
+
+    private static boolean reportsLegs(long seed) {
+        return seed % 5 != 0;
     }
 
     static LongStream moreSeeds() {
@@ -83,29 +86,14 @@ class AnySpreadTest {
         return messages;
     }
 
-    @Test
-    void theOrdersOfEveryShardCountTowardsTheDistanceBetweenTwoForms() {
-        String near = TRADERS.getFirst();
-        String far = TRADERS.getLast();
-        List<String> bodies = new ArrayList<>(
-                List.of("17=1|37=1|55=ELM|54=1|31=50|1=" + near, "17=2|37=2|55=OAK|54=2|31=51|1=" + near));
-        IntStream.range(3, 150).forEach(n -> bodies.add("17=%d|37=%d|55=ELM|54=1|31=50|1=%s".formatted(n, n, far)));
-        bodies.add("17=S|37=S|442=3|54=1|31=1|1=%s|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51"
-                .formatted(near));
-        List<String> messages = bodies.stream()
-                .map(body -> RawVenue.frame(SESSION, 1, "8", "150=F|32=100|60=20270105-14:00:00|" + body + "|"))
-                .toList();
-        try (Play play = new Play(new Timeline(0))) {
-            play.book(messages, Integer.MAX_VALUE);
-            assertThat(play.shardOf(near).margin(near).reasons()).isEmpty();
-        }
-    }
-
     private static final class Play implements AutoCloseable {
         private final Timeline time;
         private final List<LedgerShard> shards;
 
-        Play(Timeline time) {
+        private final FixSession session;
+
+        Play(Timeline time, boolean reportsLegs) {
+            session = SESSION.withReports(reportsLegs ? "both" : "summaries", null);
             this.time = time;
             shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
             shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));
@@ -123,7 +111,7 @@ class AnySpreadTest {
                 saved = first.isDead() ? saved : end;
             }
             List<SimulatedNode> nodes = List.of(start("b2"), start("c1"));
-            List<Booker> others = nodes.stream().map(Play::bookerAt).toList();
+            List<Booker> others = nodes.stream().map(this::bookerAt).toList();
             int at = 0;
             for (int next = time.chance(0.5) ? saved : time.random.nextInt(saved + 1); next < messages.size(); ) {
                 if (time.chance(0.2)) {
@@ -132,7 +120,6 @@ class AnySpreadTest {
                 next = bookSome(others.get(at), messages, next);
                 if (time.chance(0.3)) {
                     at = 1 - at;
-                    others.get(at).takeUp();
                 }
             }
             return first.isDead();
@@ -149,7 +136,7 @@ class AnySpreadTest {
                         }
                         return method.invoke(client, args);
                     });
-            Booker first = new Booker(SESSION, overtaken, new ClusterDirectory(client, 1));
+            Booker first = new Booker(session, overtaken, new ClusterDirectory(client, 1));
             for (int next = 0; next < messages.size(); ) {
                 next = bookSome(first, messages, next, 16);
                 while (secondsNext.get() < next && time.chance(0.8)) {
@@ -191,8 +178,8 @@ class AnySpreadTest {
                     CLUSTER.node(name), new SimulatedNode.Disk(SESSION), SESSION, CLUSTER, shards, time);
         }
 
-        private static Booker bookerAt(SimulatedNode node) {
-            return new Booker(SESSION, node.client(), new ClusterDirectory(node.client(), node.config.shard()));
+        private Booker bookerAt(SimulatedNode node) {
+            return new Booker(session, node.client(), new ClusterDirectory(node.client(), node.config.shard()));
         }
 
         private LedgerShard shardOf(String account) {

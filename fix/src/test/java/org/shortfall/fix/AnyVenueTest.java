@@ -77,16 +77,6 @@ class AnyVenueTest {
         play(seed, Conduct.RECKLESS);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A dead Logon that is accepted late, unknown to the live one at another node, is taken for a loss",
-            withExceptions = AssertionError.class)
-    void twoLogonsThatKnowNothingOfEachOtherFlagNobody() {
-        try (VenueRun run = new VenueRun(3712, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
-            assertThat(run.play()).isEqualTo(4);
-        }
-    }
-
     /** The shards list its connections in different orders. */
     @ParameterizedTest
     @ValueSource(longs = {1348, 1952, 3262, 4200, 4431, 7499, 9515})

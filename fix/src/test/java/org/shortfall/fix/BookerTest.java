@@ -6,13 +6,11 @@ import static org.shortfall.fix.Result.DUPLICATE;
 import static org.shortfall.fix.Result.IGNORED;
 import static org.shortfall.fix.Result.REJECTED;
 import static org.shortfall.fix.Result.SAVED;
-import static org.shortfall.fix.Result.SUMMARY;
 import static org.shortfall.fix.reports.Texts.wrapped;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.YearMonth;
@@ -20,15 +18,10 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +36,6 @@ import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
-import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
@@ -58,85 +50,8 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
 /** Reports whose meaning depends on what came before, against real nodes. */
-class BookerTest {
+class BookerTest extends BookerFixture {
     private static final String LEGS = "555=2|600=ACME|624=1|687=10|637=50|600=BETA|624=2|687=20|637=20";
-
-    private static FixCluster cluster;
-    private static int accounts;
-
-    private final LocalDate dayZero = LocalDate.now(ZoneOffset.UTC).minusDays(1);
-
-    /** Each case has its own source, since a shard remembers the ExecIDs that stray amendments name.  */
-    private final FixSession session = FixSession.of("venue" + accounts, "4.4", "V");
-
-    private Booker booker;
-    private String account;
-
-    @BeforeAll
-    static void start(@TempDir Path folder) {
-        cluster = new FixCluster(folder.resolve("cluster"), false, List.of());
-        cluster.client
-                .submitAll(List.of(Instrument.stock("BETA", 20 * ONE), Instrument.future("ESH7", 50 * ONE, 50, ONE)))
-                .join();
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
-    @BeforeEach
-    void open() {
-        account = "A" + ++accounts;
-
-        cluster.buyer(session, account);
-        restart();
-    }
-
-    private void restart() {
-        booker = new Booker(session, cluster.client, new ClusterDirectory(cluster.client, 1));
-    }
-
-    private String at(int day, String time) {
-        return "60=" + dayZero.plusDays(day).format(BASIC_ISO_DATE) + "-" + time;
-    }
-
-    private String report(String fields) {
-        return Texts.message("35=8|37=O|150=F|55=ACME|54=1|32=10|31=50|1=" + account + "|" + at(0, "12:00:00"), fields);
-    }
-
-    private String capture(String fields) {
-        return Texts.message("35=AE|55=ACME|32=10|31=50|" + at(0, "12:00:00"), fields + "|552=1|54=1|1=" + account);
-    }
-
-    private List<Result> book(String... messages) {
-        return booker.book(List.of(messages)).join().stream()
-                .map(Booker.Settled::result)
-                .toList();
-    }
-
-    private List<String> positions(String name) {
-        return cluster
-                .client
-                .query(1, new Query.Detail(name, 10), Consistency.CONFIRMED)
-                .join()
-                .value()
-                .positions()
-                .stream()
-                .map(held -> held.instrument() + " "
-                        + held.quantity().stripTrailingZeros().toPlainString())
-                .toList();
-    }
-
-    private void assertFlagged(String... expected) {
-        assertThat(positions(account)).containsExactlyInAnyOrder(expected);
-        assertThat(cluster.margin(account).incomplete()).isTrue();
-    }
-
-    private void assertHolds(String... expected) {
-        assertThat(positions(account)).containsExactlyInAnyOrder(expected);
-        assertThat(cluster.margin(account).incomplete()).isFalse();
-    }
 
     @Test
     void aContractThatWasJustFoundIsFoundAfreshOnceItsTermsOrNamesChange() {
@@ -156,30 +71,6 @@ class BookerTest {
         cluster.client.submit(new Alias("BETA", "XS1")).join();
         assertThat(book(report("17=5|48=XS1"))).containsExactly(REJECTED);
         assertFlagged("FIRST 30", "ACME 10");
-    }
-
-    private void assertEquity(String expected) {
-        assertThat(cluster.margin(account).equity()).isEqualByComparingTo(expected);
-    }
-
-    private Outcome load(String execId, int day, Side side, String instrument, long size, long price) {
-        long timeNs = Times.toNs(dayZero.atTime(12, 0).toInstant(ZoneOffset.UTC));
-        ExecutionId id = new ExecutionId(session.source(), dayZero.plusDays(day), execId, account, side);
-        return cluster.client
-                .submit(new Execution(id, "", instrument, size, price * ONE, timeNs))
-                .join()
-                .outcome();
-    }
-
-    private void dismissAll() {
-        cluster.client
-                .query(1, new Query.Doubts(100, 0, account), Consistency.CONFIRMED)
-                .join()
-                .value()
-                .items()
-                .forEach(doubt -> cluster.client
-                        .submit(new Dismissal(account, doubt.position(), "ann", "booked by hand"))
-                        .join());
     }
 
     @Test
@@ -226,9 +117,9 @@ class BookerTest {
         book(capture("571=R|17=1"), first, capture("571=R|17=1|487=2|32=150" + sent + 2));
         assertThat(book(first, capture("97=Y|571=R|17=1|487=2|32=900" + sent + 3)))
                 .containsOnly(DUPLICATE);
-        assertHolds("ACME 150");
+        assertFlagged("ACME 150");
         book(capture("571=R|17=1|487=2|32=900" + sent + 4));
-        assertHolds("ACME 900");
+        assertFlagged("ACME 900");
     }
 
     @Test
@@ -263,17 +154,6 @@ class BookerTest {
         book(report("17=1|442=2|12=5"), report("17=2|442=2|55=BETA|54=2|31=20|12=5|136=1|137=200"), summary);
         assertHolds("ACME 10", "BETA -10");
         assertEquity("-210");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void unmarkedLegsOfOtherOrdersAtTheirSummarysTimeAreNotBookedTwice(boolean isSummaryFirst) {
-        String summary =
-                report("17=S|55=PAIR|442=3|31=0|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=1|637=20");
-        String first = report("17=1|37=O1");
-        String second = report("17=2|37=O2|55=BETA|54=2|31=20");
-        book(isSummaryFirst ? new String[] {summary, first, second} : new String[] {first, second, summary});
-        assertFlagged("ACME 10", "BETA -10");
     }
 
     @Test
@@ -417,13 +297,13 @@ class BookerTest {
     }
 
     @Test
-    void correctionsThatRepeatTheTradesTimeStandInTheOrderOfSending() {
+    void correctionsThatRepeatTheTradesTimeStandInTheOrderOfSendingAndAreFlagged() {
         String sent = at(0, "12:00:05").replace("60=", "|52=");
         book(
                 capture("571=R|17=E|34=1" + sent),
                 capture("571=R|17=E|487=2|32=900|34=2" + sent),
                 capture("571=R|17=E|487=2|32=150|34=3" + sent));
-        assertHolds("ACME 150");
+        assertFlagged("ACME 150");
     }
 
     @Test
@@ -445,6 +325,7 @@ class BookerTest {
 
     @Test
     void aSpreadsLegsAreKnownByTheirSummarysExecId() {
+        declare("summaries");
         book(report("17=S|442=3|" + LEGS));
         assertThat(load("S", 0, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.DUPLICATE);
         assertThat(load("S", 0, Side.SELL, "BETA", 20, 20)).isEqualTo(Outcome.DUPLICATE);
@@ -513,6 +394,7 @@ class BookerTest {
 
     @Test
     void aDismissalSilencesNoLaterSummaryOfItsOrder() {
+        declare("summaries");
         book(report("17=S1|442=3"));
         dismissAll();
         assertHolds();
@@ -630,7 +512,6 @@ class BookerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "priced, false",
         "priced one two, false",
         "one two priced, false",
         "bare one two, false",
@@ -671,24 +552,6 @@ class BookerTest {
         assertHolds("ACME 10", "BETA -20");
         book(Stream.of(forms.split("[ +]", -1)).map(this::inForm).toArray(String[]::new));
         assertHolds("ACME 10", "BETA -20");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, true", "2, true", "1, false"})
-    void anUnmarkedLegThatTheGatewayHasForgottenIsNotBookedAgainFromItsSummary(int side, boolean restarts) {
-        book(report("17=1|54=" + side), report("17=P|37=other|55=ESH7"));
-        if (restarts) {
-            restart();
-        } else {
-            cluster.buyer(session, account + "b");
-            book(IntStream.range(0, 25_001)
-                    .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|1=" + account + "b"))
-                    .toArray(String[]::new));
-        }
-        book(report("17=S|442=3|" + LEGS.replace("624=1", "624=" + side)), inForm("unmarked2"));
-        assertThat(positions(account))
-                .containsExactlyInAnyOrder(side == 1 ? "ACME 10" : "ACME -10", "BETA -20", "ESH7 10");
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(!restarts);
     }
 
     @Test
@@ -732,6 +595,7 @@ class BookerTest {
         ",64=20990101",
     })
     void aSummaryIsRejectedIfItOrALegIsNoPlainTrade(@Nullable String ofLeg, @Nullable String ofSummary) {
+        declare("summaries");
         String legs = ofLeg == null ? ofSummary + "|" + LEGS : LEGS.replace("637=50", "637=50|" + ofLeg);
         assertThat(book(report("17=S|442=3|" + legs))).containsExactly(REJECTED);
         assertFlagged();
@@ -763,64 +627,26 @@ class BookerTest {
                 });
     }
 
-    @ParameterizedTest
-    @CsvSource({"priced one two", "one two priced", "one priced two", "unmarked1 unmarked2 priced"})
-    void aSpreadIsAmendedByTheNamesOfEitherForm(String forms) {
-        book(Stream.of(forms.split(" ", -1)).map(this::inForm).toArray(String[]::new));
-        restart();
-        book(report("17=C|150=G|19=S|442=3|" + LEGS.replace("687=20", "687=15")));
-        assertHolds("ACME 10", "BETA -15");
-        book(report("17=B1|150=H|19=1|442=2"));
-        assertHolds("BETA -15");
-        book(report("17=B|150=H|19=S|442=3"));
-        assertHolds();
-    }
-
-    @Test
-    void equalFillsOfAnOrderArePairedOneForOne() {
-        book(inForm("priced"), report("17=T|442=3|" + LEGS), inForm("unmarked1"), report("17=3"));
-        assertHolds("ACME 20", "BETA -40");
-        book(report("17=4"));
-        assertFlagged("ACME 20", "BETA -40");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"priced one two", "one two priced"})
-    void aSpreadWhoseFormsHaveDifferentOrdersIsNotDoubled(String forms) {
-        for (String form : forms.split(" ", -1)) {
-            book(inForm(form).replace("37=O", "37=" + form));
-        }
-        assertFlagged("ACME 10", "BETA -20");
-    }
-
     @Test
     void aSpreadWithNoOrderIsBookedOnce() {
-        book(report("17=S|37=|442=3|" + LEGS), report("17=1|37=|442=2"));
+        book(report("17=S|37=|442=3|" + LEGS), report("17=1|37=|442=2"), sale("17=2|37=|442=2|32=20"));
         assertHolds("ACME 10", "BETA -20");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"bust priced", "one priced bust two", "one two bare bust"})
-    void aBustOfASummaryThatCanNotReachEveryLegIsRejected(String forms) {
-        assertThat(book(Stream.of(forms.split(" ", -1))
-                        .map(form -> form.equals("bust") ? report("17=B|150=H|19=S|442=3") : inForm(form))
-                        .toArray(String[]::new)))
-                .containsOnlyOnce(REJECTED);
-        assertFlagged("ACME 10", "BETA -20");
     }
 
     @Test
     void aLegForAnotherAccountIsBookedOnlyFromItsOwnReport() {
+        declare("summaries");
         String other = account + "b";
         cluster.buyer(session, other);
         assertThat(book(report("17=S|442=3|" + LEGS.replace("637=50", "637=50|539=1|524=" + other + "|538=24"))))
                 .containsExactly(REJECTED);
         assertFlagged();
         assertThat(cluster.margin(other).incomplete()).isTrue();
+        dismissAll();
+        declare("both");
         book(report("17=1|442=2|1=" + other), inForm("two"));
         assertHolds("BETA -20");
         assertThat(positions(other)).containsExactly("ACME 10");
-        assertThat(cluster.margin(other).incomplete()).isFalse();
     }
 
     @Test
@@ -913,18 +739,12 @@ class BookerTest {
     }
 
     @Test
-    void aSummaryWhoseLegsNeverComeLeavesADoubt() {
-        assertThat(book(report("17=S|442=3"))).containsExactly(SUMMARY);
-        assertThat(cluster.margin(account).incomplete()).isTrue();
-    }
-
-    @Test
     void aSummaryIsCorrectedAndBustedLegByLeg() {
+        declare("summaries");
         assertThat(book(
                         report("17=S|442=3|" + LEGS),
-                        report("17=1|442=2"),
                         report("17=C|150=G|19=S|442=3|" + LEGS.replace("687=20", "687=15"))))
-                .containsExactly(SAVED, DUPLICATE, SAVED);
+                .containsExactly(SAVED, SAVED);
         assertHolds("ACME 10", "BETA -15");
         assertThat(book(report("17=B|150=H|19=S|442=3"))).containsExactly(SAVED);
         assertHolds();
@@ -1017,10 +837,6 @@ class BookerTest {
         assertThat(positions(other)).containsExactly("ACME -10");
     }
 
-    private void restart(FixSession other) {
-        booker = new Booker(other, cluster.client, new ClusterDirectory(cluster.client, 1));
-    }
-
     private static FixSession sessionOf(String source, @Nullable Map<String, BigDecimal> scales) {
         return new FixSession(source, "4.4", "V", "SHORTFALL", null, null, null, null, null, null, scales, null);
     }
@@ -1111,8 +927,9 @@ class BookerTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "|12=5|13=3"})
     void equalSpreadsAtTwoVenuesAreTwoTrades(String commission) {
+        declare("summaries");
         book(summary("17=S1|37=O" + commission));
-        restart(sessionOf("other", null));
+        restart(sessionOf("other", null).withReports("summaries", null));
         book(summary("17=S2|37=O" + commission));
         assertHolds("ACME 20", "BETA -20");
     }
@@ -1175,35 +992,6 @@ class BookerTest {
         return report("55=BETA|54=2|31=20|" + fields);
     }
 
-    /** A letter for each message: S and T are summaries, and the digits their legs. A bar ends a batch. */
-    @ParameterizedTest
-    @ValueSource(strings = {"S12T34", "12S34T", "S|1|2|T|3|4", "1|2|S|3|4|T", "ST1234", "1234ST", "S12T34|S12T34"})
-    void theChargesOfASummaryWithNoLegPricesGoWithItsFirstLeg(String order) {
-        Map<Integer, String> messages = Map.of(
-                (int) 'S',
-                unpriced("17=S|12=10"),
-                (int) 'T',
-                unpriced("17=T|12=10"),
-                (int) '1',
-                report("17=1|442=2"),
-                (int) '2',
-                sale("17=2|442=2"),
-                (int) '3',
-                report("17=3|442=2"),
-                (int) '4',
-                sale("17=4|442=2"));
-        for (String batch : order.split("\\|", -1)) {
-            book(batch.chars().mapToObj(messages::get).toArray(String[]::new));
-        }
-        assertHolds("ACME 20", "BETA -20");
-        assertEquity("-20");
-        restart();
-        book(messages.get((int) 'T'), messages.get((int) '1'), messages.get((int) 'S'));
-        book(report("17=5|150=H|19=3"), sale("17=6|150=H|19=4"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-10");
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSummaryWithNoLegPricesAndItsLegsAreChargedOnce(boolean isSummaryFirst) {
@@ -1211,60 +999,6 @@ class BookerTest {
         book(report("17=1|442=2|12=5"), sale("17=2|442=2|12=5"), unpriced("17=S|12=10"));
         assertHolds("ACME 10", "BETA -10");
         assertEquity("-10");
-    }
-
-    @Test
-    void chargesWaitForALegAcrossARestart() {
-        book(unpriced("17=S|12=10"));
-        assertFlagged();
-        restart();
-        book(report("17=1|442=2"), sale("17=2|442=2"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-10");
-        book(unpriced("17=S|12=10"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-10");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aBustOfOneLegFlagsItsSummarysChargesUntilTheOtherIsBustedToo(boolean isFirstLeg) {
-        String first = report("17=3|150=H|19=1");
-        String second = sale("17=4|150=H|19=2");
-        book(summary("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"), isFirstLeg ? first : second);
-        assertFlagged(isFirstLeg ? "BETA -10" : "ACME 10");
-        book(isFirstLeg ? second : first);
-        assertHolds();
-        assertEquity("0");
-    }
-
-    /** S is a summary with leg prices, and U one without. The digits are legs, and a and b their busts. */
-    @ParameterizedTest
-    @CsvSource({"U1a2, true", "1a2S, true", "1Sa2, true", "abU12, false", "ab12S, false", "U1a2b, false"})
-    void bustsOfASpreadsLegsMayComeInAnyOrder(String order, boolean isFlagged) {
-        Map<Character, String> messages = Map.of(
-                'S', summary("17=S|12=10"),
-                'U', unpriced("17=S|12=10"),
-                '1', report("17=1|442=2"),
-                '2', sale("17=2|442=2"),
-                'a', report("17=A|150=H|19=1"),
-                'b', sale("17=B|150=H|19=2"));
-        order.chars().forEach(each -> book(messages.get((char) each)));
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
-        assertEquity("0");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anUnchargedSummaryKeepsItsOwnLegs(boolean restarts) {
-        book(unpriced("17=S"), report("17=1|442=2"), sale("17=2|442=2"));
-        if (restarts) {
-            restart();
-        }
-        book(unpriced("17=T|12=40"), report("17=3|442=2"), sale("17=4|442=2"));
-        book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=2"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-40");
     }
 
     @Test
@@ -1282,59 +1016,6 @@ class BookerTest {
         book(unpriced("17=T|12=20"), report("17=3|442=2"), sale("17=4|442=2"));
         book(report("17=A|150=H|19=1"), sale("17=B|150=H|19=4"));
         assertFlagged("ACME 10", "BETA -10");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void legsThatAreStampedApartAreToldByTheirPlace(boolean isOneFill) {
-        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2|" + at(0, "12:00:00.001")));
-        book(unpriced("17=T|12=20"), report("17=3|442=2|" + at(0, "12:00:00.002")));
-        book(sale("17=4|442=2|" + at(0, "12:00:00.003")));
-        book(report("17=A|150=H|19=" + (isOneFill ? 3 : 1)), sale("17=B|150=H|19=4"));
-        if (isOneFill) {
-            assertHolds("ACME 10", "BETA -10");
-            assertEquity("-10");
-        } else {
-            assertFlagged("ACME 10", "BETA -10");
-            book(report("17=C|150=H|19=3"), sale("17=D|150=H|19=2"));
-            assertHolds();
-            assertEquity("0");
-        }
-    }
-
-    @Test
-    void legsOnEitherSideOfASecondKeepTheirPlaces() {
-        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2|" + at(0, "12:00:00.002")));
-        String later = "|" + at(0, "12:00:00.999");
-        book(unpriced("17=T|12=20" + later), report("17=3|442=2" + later), sale("17=4|442=2|" + at(0, "12:00:01.003")));
-        book(report("17=A|150=H|19=3"), sale("17=B|150=H|19=4"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-10");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {6, 8})
-    void aLegInTwoReportsLeavesLaterBustsInDoubt(int bustedSale) {
-        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
-        book(unpriced("17=T|12=20"), report("17=3|442=2|32=4"), report("17=3b|442=2|32=6"), sale("17=4|442=2"));
-        book(unpriced("17=U|12=40"), report("17=5|442=2"), sale("17=6|442=2"));
-        book(unpriced("17=V|12=80"), report("17=7|442=2"), sale("17=8|442=2"));
-        book(report("17=A|150=H|19=5"), sale("17=B|150=H|19=" + bustedSale));
-        assertFlagged("ACME 30", "BETA -30");
-    }
-
-    @Test
-    void tracesThatBeginInTheMiddleOfAFillLeaveTheFirstLegTheSame() {
-        book(unpriced("17=S|12=10"), report("17=1|442=2"), sale("17=2|442=2"));
-        cluster.buyer(session, account + "b");
-        book(IntStream.range(0, 1999)
-                .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|1=" + account + "b"))
-                .toArray(String[]::new));
-        restart();
-        book(unpriced("17=T|12=20"), report("17=3|442=2"), sale("17=4|442=2"));
-        book(report("17=A|150=H|19=3"), sale("17=B|150=H|19=4"));
-        assertHolds("ACME 10", "BETA -10");
-        assertEquity("-10");
     }
 
     @Test
@@ -1375,37 +1056,6 @@ class BookerTest {
     }
 
     @Test
-    void laterLegsOfAnotherOrderAreNotBookedBesideTheirSummaryAfterARestart() {
-        book(summary("17=S"));
-        restart();
-        String later = "|442=2|37=CHILD|" + at(0, "12:00:02");
-        book(report("17=1" + later), sale("17=2" + later));
-        assertFlagged("ACME 10", "BETA -10");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void legsThatAreReadBeforeTheirShardHasGivenItsTracesAreStillCompared(boolean hasItsOwnLegs) {
-        book(summary("17=S"));
-        book(hasItsOwnLegs ? new String[] {report("17=L"), sale("17=M")} : new String[0]);
-        AtomicBoolean isAsked = new AtomicBoolean();
-        ShortfallClient slow = (ShortfallClient) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ShortfallClient.class},
-                (_, method, args) -> args != null
-                                && args.length == 3
-                                && args[1] instanceof Query.FillTraces
-                                && !isAsked.getAndSet(true)
-                        ? CompletableFuture.failedFuture(
-                                new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "no leader"))
-                        : method.invoke(cluster.client, args));
-        booker = new Booker(session, slow, new ClusterDirectory(slow, 1));
-        book(report("17=1|37=O1"));
-        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 20", "BETA -10");
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(!hasItsOwnLegs);
-    }
-
-    @Test
     void aHeldCorrectionIsBookedBeforeTheBustThatFollowsItsTrade() {
         book(report("17=C|150=G|19=1|31=60|12=0.001|13=2"));
         assertThat(book(report("17=1|12=0.001|13=2"), report("17=H|150=H|19=1|31=60")))
@@ -1437,7 +1087,8 @@ class BookerTest {
         book(isSummaryFirst ? new String[] {summary("17=S|12=200")} : new String[0]);
         book(report("17=1|442=2|12=100"), sale("17=2|442=2|12=100"), summary("17=S|12=200"));
         for (int more : List.of(0, 1)) {
-            String fields = "17=C" + more + "|150=G|19=" + corrected;
+            String fields = "17=C" + more + "|150=G|19=" + corrected + "|" + at(0, "12:01:0" + more);
+            book(corrected.equals("S") ? new String[] {report("17=L" + more + "|150=G|19=1")} : new String[0]);
             book(
                     switch (corrected) {
                         case "S" -> summary(fields + "|12=" + (200 + more));
@@ -1447,77 +1098,6 @@ class BookerTest {
             assertEquity(isOther || more == 0 ? "-200" : "-201");
             assertThat(cluster.margin(account).incomplete()).isEqualTo(isOther && more > 0);
         }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"O1, O2", "CHILD, CHILD", "NONE, NONE"})
-    void unmarkedLegsOfOtherOrdersAreFlaggedWhateverTheirTime(String firstOrder, String secondOrder) {
-        for (String time : List.of("12:00:00", "12:00:07")) {
-            for (boolean isSummaryFirst : List.of(false, true)) {
-                open();
-                book(isSummaryFirst ? new String[] {summary("17=S")} : new String[0]);
-                book(summary("17=U|37=U|32=3|" + at(0, "11:00:00")));
-                book(
-                        report("17=1|37=" + firstOrder + "|" + at(0, time)),
-                        sale("17=2|37=" + secondOrder + "|" + at(0, time)));
-                book(summary("17=S"));
-                assertThat(cluster.margin(account).incomplete())
-                        .as("at %s, summary first: %s", time, isSummaryFirst)
-                        .isTrue();
-            }
-        }
-    }
-
-    @Test
-    void anOutrightTradeBesideASpreadAndARepeatedSpreadFlagNobody() {
-        book(report("17=1|37=A"), sale("17=2|37=A"), summary("17=S|37=A"));
-        book(summary("17=T|37=B"), report("17=3|37=B"), sale("17=4|37=B"));
-        book(summary("17=U|37=C"), report("17=5|37=D|" + at(0, "12:00:07")));
-        assertHolds("ACME 40", "BETA -30");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"O, true", "O, false", "CHILD, true", "CHILD, false"})
-    void aNodeThatTakesOverBetweenTheFormsOfASpreadFindsTheFirst(String order, boolean isSummaryFirst) {
-        String[] summary = {summary("17=S")};
-        String[] legs = {report("17=1|442=2|37=" + order), sale("17=2|442=2|37=" + order)};
-        book(isSummaryFirst ? summary : legs);
-        restart();
-        book(isSummaryFirst ? legs : summary);
-        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -10");
-        assertThat(cluster.margin(account).incomplete()).isEqualTo(order.equals("CHILD"));
-    }
-
-    @Test
-    void aLegThatWasPairedBeforeARestartDoesNotStandForAnEqualOne() {
-        book(summary("17=S"), report("17=1|442=2"), sale("17=2|442=2"));
-        restart();
-        book(report("17=3|442=2"), sale("17=4|442=2"));
-        assertFlagged("ACME 10", "BETA -10");
-        book(summary("17=T"));
-        assertHolds("ACME 20", "BETA -20");
-    }
-
-    @Test
-    void unmarkedLegsOfOtherOrdersAreTiedToTheirSummaryAcrossARestart() {
-        book(report("17=1|37=O1"), sale("17=2|37=O2"));
-        restart();
-        book(summary("17=S"));
-        assertThat(cluster.margin(account).incomplete()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Forms under other OrderIDs that are over 100 orders apart are both booked, as equal trades must be",
-            withExceptions = AssertionError.class)
-    void legsOfOtherOrdersAreTiedToTheirSummaryHoweverFarItIs() {
-        book(report("17=1|37=O1"), sale("17=2|37=O2"));
-        book(IntStream.range(0, 101)
-                .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|31=49"))
-                .toArray(String[]::new));
-        book(summary("17=S"));
-        assertThat(cluster.margin(account).incomplete()).isTrue();
     }
 
     @Test
@@ -1532,10 +1112,6 @@ class BookerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "An option with only a month is taken for the third Friday's, though its venue may have meant a weekly one",
-            withExceptions = AssertionError.class)
     void aWeeklyOptionThatIsReportedByItsMonthAloneIsNotBookedAsTheMonthlyOne() {
         YearMonth month = YearMonth.from(dayZero).plusMonths(2);
         cluster.client
@@ -1544,6 +1120,6 @@ class BookerTest {
                         call("MONTHLY", 63, Maturity.inWeek(month, 3).date())))
                 .join();
         book(report("17=1|167=OPT|201=1|202=63|31=1|200=" + month.toString().replace("-", "")));
-        assertThat(positions(account)).doesNotContain("MONTHLY 10");
+        assertFlagged();
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -191,18 +190,41 @@ class CorrectionsOnTwoCopiesTest {
     }
 
     @Test
-    void oneCopyThatMovesAndResendsAndGoesBackToEarlierFiguresIsQuiet() {
+    void oneCopyThatMovesAndResendsAndGoesBackToEarlierFiguresLeavesTheLastAndAFlag() {
         prompt.send(correction(200, 1), correction(900, 2));
         new Copy().send(correction(200, 1), correction(900, 2), correction(300, 3));
-        prompt.booker.takeUp();
         prompt.send(correction(200, 4));
-        assertThat(held()).isEqualTo("200");
+        assertThat(held()).isEqualTo("200?");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks just like one copy that has moved, and goes back to the earlier figures",
-            withExceptions = AssertionError.class)
+    void correctionsThatComeBeforeTheirTradeAreFlaggedToo() {
+        String trade = "17=E|19=|150=F|32=100";
+        prompt.send(report("17=C2|19=E|32=900", 0, 2));
+        late.send(report("17=C1|19=E|32=200", 0, 3), report(trade, 0, 4));
+        assertThat(held()).endsWith("?");
+    }
+
+    @Test
+    void soAreThoseThatAreResentAsNewMessages() {
+        prompt.send(report("17=C2|32=900", 0, 2));
+        late.send(report("97=Y|17=C1|32=200", 0, 3));
+        assertThat(held()).endsWith("?");
+    }
+
+    @Test
+    void soAreTwoWithTheSameTimeOfTheirOwn() {
+        prompt.send(report("17=B|32=900", 1, 2), report("17=A|32=200", 1, 3));
+        assertThat(held()).endsWith("?");
+    }
+
+    @Test
+    void aBustEndsTheFlag() {
+        prompt.send(correction(200, 1), correction(900, 2), capture("571=R0|487=1", 3));
+        assertThat(held()).isEqualTo("0");
+    }
+
+    @Test
     void aLateCopyWhoseFirstReportIsSentAfterTheLastCorrectionDoesNotBringBackAnEarlierOne() {
         prompt.send(correction(200, 1), correction(900, 2));
         new Copy().send(correction(200, 3));

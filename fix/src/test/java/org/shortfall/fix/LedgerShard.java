@@ -29,7 +29,6 @@ import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.CataloguePart;
-import org.shortfall.protocol.service.FillTraceList;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.SessionCopyList;
 import org.shortfall.protocol.service.SightingList;
@@ -145,7 +144,6 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
                         await(done -> ledger.sightings(asked.source(), asked.tradeDate(), asked.execIds(), done)));
             case Query.SessionCopies(String session) ->
                 new SessionCopyList(await(done -> ledger.sessionCopies(session, done)));
-            case Query.FillTraces(String source) -> new FillTraceList(await(done -> ledger.fillTraces(source, done)));
             case Query.TermsSince(long copiedAt) -> this.<TermsNews>await(done -> ledger.termsNews(copiedAt, done));
             case Query.InstrumentsPart _ -> new CataloguePart(new Catalogue(ModelTrades.INSTRUMENTS), true);
             default -> throw new AssertionError("a drop copy asked " + query);

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 import org.shortfall.fix.ModelTrades.Report;
 
 /**
- * Spreads of ELM against OAK, with their corrections and busts, among outright trades. Each seed's venue has its own habits. The
+ * Spreads of ELM against OAK, with their corrections and busts, among outright trades. Each seed's venue has its own habits,
+ * within the form that its session declares. The
  * figures share no code with the product.
  */
 final class ModelSpreads implements VenueTrades {
@@ -30,8 +31,7 @@ final class ModelSpreads implements VenueTrades {
 
         Fill(Order order, int legs) {
             this.order = order;
-            // Forms with different OrderIDs are told by their figures alone, so no two such fills are alike.
-            long price = legs == 1 ? 60 : sharesOrder ? 50 : 100 + 2L * fills.size();
+            long price = legs == 1 ? 60 : 50;
             prices = legs == 1 ? new long[] {price} : new long[] {price, price + 1};
             isBusted = new boolean[legs];
             fills.add(this);
@@ -55,6 +55,11 @@ final class ModelSpreads implements VenueTrades {
     private final boolean chargesLegs;
     private final boolean statesZero;
 
+    private final boolean reportsLegs;
+
+    /** Otherwise it breaks the promise of {@code both}, and busts or corrects only its summaries. */
+    private final boolean amendsLegs;
+
     /** How many legs come before their summary, or 3 if that varies. */
     private final int summaryPlace;
 
@@ -64,14 +69,22 @@ final class ModelSpreads implements VenueTrades {
     private final Set<String> doubted = new HashSet<>();
     private int amendments;
 
+    /** For a session that declares {@code both}. */
     ModelSpreads(Timeline time, List<String> accounts) {
+        this(time, accounts, true);
+    }
+
+    /** @param reportsLegs false for a session that declares {@code summaries} */
+    ModelSpreads(Timeline time, List<String> accounts, boolean reportsLegs) {
+        this.reportsLegs = reportsLegs;
+        amendsLegs = reportsLegs && time.chance(0.9);
         this.time = time;
         this.accounts = accounts;
         marksLegs = time.chance(0.5);
-        pricesSummary = time.chance(0.7);
-        sharesOrder = !pricesSummary || time.chance(0.75);
+        pricesSummary = !reportsLegs || time.chance(0.7);
+        sharesOrder = time.chance(0.75);
         chargesSummary = time.chance(0.6);
-        chargesLegs = time.chance(0.4);
+        chargesLegs = reportsLegs && time.chance(0.4);
         statesZero = time.chance(0.5);
         summaryPlace = time.random.nextInt(4);
     }
@@ -85,7 +98,7 @@ final class ModelSpreads implements VenueTrades {
             if (time.chance(0.15)) {
                 Fill outright = new Fill(new Order("P" + fills.size(), pick(accounts), false), 1);
                 owe(leg(outright, 0, "17=" + outright.name + "|150=F", outright.order.name));
-            } else if (whole.isEmpty() || !sharesOrder || time.chance(0.6)) {
+            } else if (whole.isEmpty() || time.chance(0.6)) {
                 trade();
             } else if (time.chance(0.5)) {
                 correct(pick(whole));
@@ -106,40 +119,47 @@ final class ModelSpreads implements VenueTrades {
             String order = sharesOrder ? fill.order.name : fill.name + "child" + (marksLegs ? 0 : leg);
             reports.add(leg(fill, leg, "17=" + fill.name + "." + leg + "|150=F", order));
         }
-        reports.add(
-                summaryPlace == 3 ? time.random.nextInt(3) : summaryPlace, summary(fill, "17=" + fill.name + "|150=F"));
-        reports.forEach(this::owe);
-        if (!sharesOrder) {
+        owe(reports, summary(fill, "17=" + fill.name + "|150=F"));
+        // Nothing shows that the charges of both forms are the same ones.
+        if (!sharesOrder && chargesSummary && chargesLegs) {
             doubted.add(fill.order.account);
         }
     }
 
-    /** In either form, or in both. */
+    private void owe(List<String> legs, String summary) {
+        List<String> reports = new ArrayList<>(reportsLegs ? legs : List.of());
+        reports.add(Math.min(reports.size(), summaryPlace == 3 ? time.random.nextInt(3) : summaryPlace), summary);
+        reports.forEach(this::owe);
+    }
+
     private void correct(Fill fill) {
         int leg = time.random.nextInt(2);
         fill.prices[leg] += 2;
-        int forms = pricesSummary ? time.random.nextInt(3) : 0;
-        if (forms != 1) {
-            owe(leg(fill, leg, amending("G", fill.name + "." + leg), anyOrder(fill)));
-        }
-        if (forms != 0) {
-            owe(summary(fill, amending("G", fill.name)));
-        }
+        amend(fill, "G", List.of(leg), !amendsLegs || time.chance(0.5));
     }
 
     private void bust(Fill fill) {
-        int spared = time.chance(0.25) ? time.random.nextInt(2) : -1;
-        boolean isBySummary = spared < 0 && pricesSummary && time.chance(0.5);
-        if (isBySummary) {
-            owe(summary(fill, amending("H", fill.name)));
+        List<Integer> legs = amendsLegs && time.chance(0.2) ? List.of(time.random.nextInt(2)) : List.of(0, 1);
+        legs.forEach(leg -> fill.isBusted[leg] = true);
+        boolean bustsSummary = !amendsLegs || (legs.size() == 2 && time.chance(0.7));
+        amend(fill, "H", legs, bustsSummary);
+        // A summary's charges are given back only with its own bust.
+        if (!bustsSummary && chargesSummary) {
+            doubted.add(fill.order.account);
         }
-        for (int leg = 0; leg < 2; leg++) {
-            fill.isBusted[leg] = leg != spared;
-            if (leg != spared && !isBySummary) {
-                owe(leg(fill, leg, amending("H", fill.name + "." + leg), anyOrder(fill)));
-            }
+    }
+
+    private void amend(Fill fill, String type, List<Integer> legs, boolean amendsSummary) {
+        List<String> reports = (amendsLegs ? legs : List.<Integer>of())
+                .stream()
+                        .map(leg -> leg(fill, leg, amending(type, fill.name + "." + leg), anyOrder(fill)))
+                        .toList();
+        if (amendsSummary) {
+            owe(reports, summary(fill, amending(type, fill.name)));
+        } else {
+            reports.forEach(this::owe);
         }
-        if (spared >= 0 && chargesSummary) {
+        if (reportsLegs && !amendsLegs) {
             doubted.add(fill.order.account);
         }
     }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 
@@ -28,7 +30,11 @@ final class ModelTrades implements VenueTrades {
         KEPT_CAPTURES
     }
 
+    /** @param named 0 for the trade, and otherwise the number of an earlier correction */
+    private record Correction(long quantity, long price, String made, int named) {}
+
     private final class Trade {
+        final List<Correction> corrections = new ArrayList<>();
         final int number = trades.size();
         final String account = pick(accounts);
         final String instrument = pick(INSTRUMENTS).instrument();
@@ -46,6 +52,25 @@ final class ModelTrades implements VenueTrades {
             quantity = pick(List.of(100L, 150L, 900L));
             price = time.chance(0.8) ? 50 : 51;
             commission = isCharged ? quantity / 50 : 0;
+        }
+
+        boolean isUnordered() {
+            return !isBusted
+                    && IntStream.rangeClosed(1, corrections.size())
+                            .anyMatch(
+                                    later -> IntStream.range(1, later).anyMatch(earlier -> areRivals(earlier, later)));
+        }
+
+        private boolean areRivals(int earlier, int later) {
+            Correction first = corrections.get(earlier - 1);
+            Correction second = corrections.get(later - 1);
+            int named = second.named;
+            while (named > earlier) {
+                named = corrections.get(named - 1).named;
+            }
+            return (first.quantity != second.quantity || first.price != second.price)
+                    && named != earlier
+                    && (first.made.equals(made) || first.made.equals(second.made));
         }
 
         String name(int amendment) {
@@ -72,6 +97,16 @@ final class ModelTrades implements VenueTrades {
     @Override
     public boolean mayFlag(String account) {
         return false;
+    }
+
+    @Override
+    public Stream<String> unorderedTrades() {
+        return trades.stream().filter(Trade::isUnordered).map(trade -> trade.name(0));
+    }
+
+    @Override
+    public boolean repeatsTradeTimes() {
+        return form == Form.KEPT_CAPTURES;
     }
 
     @Override
@@ -107,7 +142,14 @@ final class ModelTrades implements VenueTrades {
         String side = "54=%d|37=O%d|1=%s|".formatted(trade.isSell ? 2 : 1, trade.number, trade.account)
                 + (trade.commission == 0 || trade.isBusted ? "" : "12=%d|".formatted(trade.commission));
         String own = trade.name(trade.amendments);
-        String earlier = trade.name(time.random.nextInt(Math.max(1, trade.amendments)));
+        int named = time.random.nextInt(Math.max(1, trade.amendments));
+        String earlier = trade.name(named);
+        if (!isNew && !trade.isBusted) {
+            trade.corrections.add(
+                    repeatsTradeTimes()
+                            ? new Correction(trade.quantity, trade.price, trade.made, 0)
+                            : new Correction(trade.quantity, trade.price, TIME.format(time.now()), named));
+        }
         if (form == Form.EXECUTION_REPORTS) {
             String kind = isNew ? "F" : (trade.isBusted ? "H" : "G") + "|19=" + earlier;
             return new Report("8", "17=%s|150=%s|%s%s".formatted(own, kind, figures, side));

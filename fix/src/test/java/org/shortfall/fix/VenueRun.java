@@ -72,13 +72,14 @@ final class VenueRun implements AutoCloseable {
         String hours = isAlwaysDue ? SessionHours.ALWAYS : SessionHours.NONE;
         List<FixSession> sessions = Stream.of(SESSION, SECOND_COPY)
                 .limit(copyCount)
-                .map(session -> session.withDelivery(session.copy(), resends, hours, null, null))
+                .map(session -> session.withDelivery(session.copy(), resends, hours, null, null)
+                        .withReports("both", null))
                 .toList();
         sessions.forEach(cluster::declare);
         sessions.forEach(session -> copies.add(new ModelCopy(this, conduct, session)));
     }
 
-    /** Returns how many accounts end with no flag. */
+    /** Returns how many accounts end with no flag, other than for corrections that are really unordered. */
     long play() {
         for (int steps = time.random.nextInt(5, 60) * copies.size(); steps > 0; steps--) {
             copies.get(copies.size() == 1 ? 0 : time.random.nextInt(copies.size()))
@@ -98,19 +99,30 @@ final class VenueRun implements AutoCloseable {
                 check();
             }
             copies.forEach(copy -> assertThat(copy.venue.rejects).as("rejects").isEmpty());
-            // Two copies can bring a trade's corrections in an order that the venue has not stated.
-            ACCOUNTS.forEach(account -> assertThat(
-                            cluster.shardOf(account).margin(account).reasons())
-                    .as("flags of " + account)
-                    .allMatch(reason -> copies.size() > 1 && reason.cause() == Reason.Cause.CONFLICT));
+            ACCOUNTS.forEach(account ->
+                    assertThat(otherFlags(account)).as("flags of " + account).isEmpty());
+            if (copies.size() == 1 && trades.repeatsTradeTimes()) {
+                ACCOUNTS.forEach(account -> assertThat(cluster.shardOf(account).figures(account))
+                        .as("figures of " + account)
+                        .isEqualTo(trades.figures(account)));
+            }
         }
         return unflagged();
     }
 
     private long unflagged() {
         return ACCOUNTS.stream()
-                .filter(account -> !cluster.shardOf(account).margin(account).incomplete())
+                .filter(account -> !cluster.shardOf(account).margin(account).incomplete()
+                        || otherFlags(account).isEmpty())
                 .count();
+    }
+
+    /** All but those of the trades whose corrections the venue has really left unordered. */
+    private List<Reason> otherFlags(String account) {
+        return cluster.shardOf(account).margin(account).reasons().stream()
+                .filter(reason -> trades.unorderedTrades()
+                        .noneMatch(trade -> reason.input().startsWith("the corrections of execution " + trade + " ")))
+                .toList();
     }
 
     void report() {

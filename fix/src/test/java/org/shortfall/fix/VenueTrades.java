@@ -2,6 +2,7 @@ package org.shortfall.fix;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.shortfall.fix.ModelTrades.Report;
 
 /** What a venue has really done, and its reports of that. */
@@ -19,4 +20,14 @@ interface VenueTrades {
 
     /** Whether the manual says that its reports flag the account, even when all have come. */
     boolean mayFlag(String account);
+
+    /** The ExecIDs of the trades that have different corrections, which neither a reference nor TransactTime puts in order. */
+    default Stream<String> unorderedTrades() {
+        return Stream.of();
+    }
+
+    /** Whether its corrections repeat their trade's TransactTime, so that only the order of sending can rank them. */
+    default boolean repeatsTradeTimes() {
+        return false;
+    }
 }

@@ -35,6 +35,9 @@ import org.shortfall.protocol.Records;
 
 /** Whatever the order of arrival, and whatever is repeated, a trade and its amendments leave the same account. */
 class AmendmentOrderTest {
+    /** Nothing says which of its corrections is the later, so its account is flagged. */
+    private static final String UNORDERED = "equal times";
+
     private static final Input ACME = stock("ACME", 50);
     private static final Fill FILL = fill(1, "A", "ACME", 100, 49);
 
@@ -75,7 +78,7 @@ class AmendmentOrderTest {
                         correction("C2", "T", 80, 47, 12),
                         correction("C3", "T", 70, 46, 11)),
                 story(
-                        "equal times",
+                        UNORDERED,
                         70,
                         46,
                         ACME,
@@ -198,7 +201,7 @@ class AmendmentOrderTest {
         Margin margin = rig.margin("A");
         assertThat(margin.equity().doubleValue()).as("%s", order).isEqualTo((double) (story.size * (50 - story.price)));
         assertThat(margin.requirement().doubleValue()).as("%s", order).isEqualTo(story.size * 12.5);
-        assertThat(margin.incomplete()).as("%s", order).isFalse();
+        assertThat(margin.incomplete()).as("%s", order).isEqualTo(story.name.equals(UNORDERED));
         assertThat(rig.suspense()).isEmpty();
     }
 

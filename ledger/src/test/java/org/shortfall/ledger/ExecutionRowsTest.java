@@ -10,7 +10,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;
@@ -31,6 +33,8 @@ import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 
@@ -38,8 +42,9 @@ class ExecutionRowsTest {
     private static final LocalDate DAY = LocalDate.of(2026, 3, 2);
 
     /** Every name is known from the start, as columns and records would number new ones in different orders. */
-    private static Desk desk() {
+    private static Desk desk(Version version) {
         return new Desk(
+                version,
                 Instrument.stock("ACME", 10 * ONE),
                 Instrument.stock("BOLT", 10 * ONE),
                 new Alias("BOLT", "BOLT.N"),
@@ -75,35 +80,40 @@ class ExecutionRowsTest {
         return new Execution(new ExecutionId("one", DAY, execId, "A", Side.BUY), "", "ACME", 5, 10 * ONE, 0);
     }
 
-    @Test
-    void anOrdersFirstFillGetsItsAlias() {
-        Desk desk = desk();
+    @ParameterizedTest
+    @CsvSource({"V5, DUPLICATE", "V6, SAVED"})
+    void anOrdersFirstFillGetsAnAliasOnlyBeforeVersion6(Version version, Outcome ofAlias) {
+        Desk desk = desk(version);
         List<OrderFill> fills = List.of(new OrderFill(buy("1"), "O"), new OrderFill(buy("2"), "O"));
         assertThat(desk.rig.apply(columns(fills)).outcomes()).containsOnly(Outcome.SAVED);
         assertThat(desk.rig.apply(columns(fills)).outcomes()).containsOnly(Outcome.DUPLICATE);
         assertThat(desk.quantity("A", "ACME")).isEqualTo(10);
         ExecutionId alias = OrderFill.firstFill(buy("1").id(), "O", Side.BUY);
-        assertThat(desk.send(new ExecutionAlias(alias, "1"))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.send(new ExecutionAlias(alias, "1"))).isEqualTo(ofAlias);
     }
 
-    @Test
-    void aFillOfAnOrderThatIsBookedFromSummariesLeavesNoTrace() {
-        Desk desk = desk();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFillOfAnOrderThatVersion5BookedFromSummariesLeavesNoTrace(boolean isUpgraded) {
+        Desk desk = desk(Version.V5);
         Execution choice = new Execution(OrderFill.fromSummaries(buy("1").id(), "O"), "", "ACME", 0, 10 * ONE, 0);
-        Applied applied = desk.rig.apply(columns(List.of(choice, new OrderFill(buy("1"), "O"))));
-        assertThat(applied.outcomes()).containsExactly(Outcome.SAVED, Outcome.REFUSED);
-        assertThat(applied.reasons()).containsEntry(1, OrderFill.BOOKED_FROM_SUMMARIES);
+        desk.rig.apply(columns(List.of(choice)));
+        desk.rig.apply(new Activation(isUpgraded ? Version.V6 : Version.V5));
+        Applied applied = desk.rig.apply(columns(List.of(new OrderFill(buy("1"), "O"))));
+        assertThat(applied.outcomes()).containsExactly(Outcome.REFUSED);
+        assertThat(applied.reasons()).containsEntry(0, OrderFill.BOOKED_FROM_SUMMARIES);
         assertThat(desk.quantity("A", "ACME")).isZero();
         assertThat(desk.send(buy("1"))).isEqualTo(Outcome.SAVED);
     }
 
-    @Test
-    void columnsLeaveTheSameStateAsRecords() {
+    @ParameterizedTest
+    @ValueSource(strings = {"V5", "V6"})
+    void columnsLeaveTheSameStateAsRecords(Version version) {
         Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
         for (int seed = 0; seed < 60; seed++) {
             Story story = new Story(new Random(seed));
-            Desk byColumns = desk();
-            Desk byRecords = desk();
+            Desk byColumns = desk(version);
+            Desk byRecords = desk(version);
             for (int step = 0; step < 40; step++) {
                 List<Input> trades = story.trades();
                 Applied expected = byRecords.rig.apply(trades.toArray(Input[]::new));

@@ -18,12 +18,14 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
+import org.shortfall.model.Version;
 
+/** Version 5's rule. {@link CorrectionOrderTest} has the present one. */
 class SendingOrderTest {
     private static final ExecutionId TRADE = new ExecutionId("venue", LocalDate.EPOCH, "T", "A", Side.BUY);
 
     private final Desk desk =
-            new Desk(Instrument.stock("X", 50 * ONE), new Account("A", Method.RULES, BigDecimal.ZERO));
+            new Desk(Version.V5, Instrument.stock("X", 50 * ONE), new Account("A", Method.RULES, BigDecimal.ZERO));
 
     @BeforeEach
     void trade() {

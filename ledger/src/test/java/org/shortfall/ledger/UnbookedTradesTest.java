@@ -23,6 +23,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Version;
 
 /** What a shard does not book, or may have booked twice, leaves account A in doubt. */
 class UnbookedTradesTest {
@@ -71,11 +72,13 @@ class UnbookedTradesTest {
     }
 
     @Test
-    void anOrderThatIsBookedInBothFormsFlagsItsAccount() {
-        desk.send(new OrderFill(execution("LEG", "ACME", 5, 10), "O"));
-        assertThat(isFlagged()).isFalse();
-        desk.send(new Execution(OrderFill.fromSummaries(id("S"), "O"), "", "ACME", 0, 10 * ONE, 5));
-        assertThat(isFlagged()).isTrue();
+    void anOrderThatVersion5BooksInBothFormsFlagsItsAccount() {
+        Desk old = new Desk(
+                Version.V5, Instrument.stock("ACME", 10 * ONE), new Account("A", Method.RULES, BigDecimal.TEN));
+        old.send(new OrderFill(execution("LEG", "ACME", 5, 10), "O"));
+        assertThat(old.rig.margin("A").incomplete()).isFalse();
+        old.send(new Execution(OrderFill.fromSummaries(id("S"), "O"), "", "ACME", 0, 10 * ONE, 5));
+        assertThat(old.rig.margin("A").incomplete()).isTrue();
     }
 
     @Test

@@ -27,4 +27,9 @@ public record Charge(String kind, String currency, BigDecimal amount) {
         Limits.optionalName("a charge's currency", currency);
         amount = Limits.amount(kind, amount);
     }
+
+    /** Its kind, with all types of fee as one. */
+    public String sort() {
+        return kind.startsWith(FEE) ? FEE : kind;
+    }
 }

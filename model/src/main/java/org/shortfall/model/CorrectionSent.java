@@ -3,8 +3,8 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * Follows an {@link ExecutionCorrection} that a drop copy ranks by its time of sending, even one that is a repeat. It books
- * nothing. Each copy has its own such times, so a shard must know whether those of one trade are of one copy.
+ * Follows an {@link ExecutionCorrection} that has no time of its own, and that a drop copy therefore ranks by its time of sending. It
+ * books nothing. From version 6 only its {@code id} is read.
  *
  * @param id that of the correction
  * @param sender the counterparty's CompID
@@ -20,6 +20,11 @@ public record CorrectionSent(
         Limits.whole("the length of a sender's id", sender.length(), 0, Limits.MAX_NAME_LENGTH);
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
         charges = List.copyOf(charges);
+    }
+
+    /** Each time of sending stands for a sender of its own, so that a shard of version 5 flags different corrections too. */
+    public CorrectionSent(ExecutionId id, long sentNs, List<Charge> charges) {
+        this(id, Long.toString(sentNs), 0, 0, sentNs, charges);
     }
 
     @Override

@@ -56,6 +56,10 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
         return new ExecutionId(source, tradeDate, other, account, side);
     }
 
+    public ExecutionId onSide(Side other) {
+        return new ExecutionId(source, tradeDate, execId, account, other);
+    }
+
     public ExecutionId onDay(long epochDay) {
         return new ExecutionId(source, LocalDate.ofEpochDay(epochDay), execId, account, side);
     }

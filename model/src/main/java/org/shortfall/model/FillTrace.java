@@ -3,7 +3,7 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * What a drop copy must remember of a report to tie a spread's two forms together. A shard keeps each source's latest, for the
+ * What a drop copy of version 5 remembers of a report to tie a spread's two forms together. A shard keeps each source's latest, for the
  * node that takes the session up. An {@link OrderFill} leaves its own.
  *
  * @param order empty if it names none

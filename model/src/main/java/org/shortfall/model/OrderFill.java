@@ -3,10 +3,10 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * An execution, with the order that it fills. A venue may give a spread's legs both in a summary and in reports of their
- * own, without marking those as legs, and only one form may be booked. So the shard refuses this with
- * {@link #BOOKED_FROM_SUMMARIES} if its order is booked that way. Otherwise it takes the execution, and gives the order's
- * {@linkplain #firstFill first} an alias, by which a later summary finds that the order is booked from reports.
+ * An execution from a drop copy, with the order that it fills. Unlike a row of a file, it may have the ExecID of a spread's summary.
+ *
+ * <p>Before version 6, the shard also gave the order's {@linkplain #firstFill first fill} an alias, and refused this with
+ * {@link #BOOKED_FROM_SUMMARIES} if the order was booked that way. The names here are those that such a shard saved.
  */
 public record OrderFill(Execution execution, String order) implements Input.ForAccount {
     public static final String BOOKED_FROM_SUMMARIES = "its order is booked from summaries";

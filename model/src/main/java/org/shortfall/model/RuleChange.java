@@ -49,6 +49,10 @@ public enum RuleChange {
             V6, "A session that last ran before version 5 has a gap unless its next Logon starts a new sequence."),
 
     // FIX reports.
+    DECLARED_SPREADS(
+            V6, "A spread's legs are never matched to its summary, and an order's first fill has no second name."),
+    UNORDERED_CORRECTIONS_FLAGGED(
+            V6, "Different corrections of a trade flag its account unless references or times order them."),
 
     // Recovery and upgrades.
     REPLACED_NODES_ARE_FENCED(V6, "Members number each other's processes, and give each recovery an id of 128 bits."),

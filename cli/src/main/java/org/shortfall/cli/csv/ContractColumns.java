@@ -22,10 +22,11 @@ record ContractColumns(Row row, Directory directory) {
             .appendPattern("[uuuu-MM][uuuuMM][MM/uuuu][MMM uuuu][MMM-uuuu][MMMuu][MMM-uu][MMM uu]")
             .toFormatter(Locale.ENGLISH);
 
-    String instrument() {
+    String instrument(boolean hasMonthlyOptions) {
         String name = row.name("instrument");
         long strike = row.states("strike") ? row.price("strike") : 0;
-        String found = new Description(name, name, kinds(), maturity(), strike).identify(directory);
+        Description stated = new Description(name, name, kinds(), maturity(), strike);
+        String found = (hasMonthlyOptions ? stated.withMonthlyOptions() : stated).identify(directory);
         if (row.states("multiplier") && row.count("multiplier").signum() != 0) {
             requireMultiplier(directory.find(found));
         }

@@ -150,7 +150,7 @@ final class QualifiedRow implements Fields {
         if (!column.equals(INSTRUMENT)) {
             return row.name(column);
         } else if (row.header().describesContracts()) {
-            return new ContractColumns(row, directoryOfItsTime()).instrument();
+            return new ContractColumns(row, directoryOfItsTime()).instrument(spelling.monthlyOptions());
         }
         String name = row.name(column);
         return Symbols.isOsi(name) && OsiNames.areResolvedIn(row.header().layout())

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param sessionStart from this time of day, a night session's trade is from the day before its trade date
  * @param debitSign that of an ordinary figure in a column of debits
  * @param exactIds long ids that end in zeros were not rounded
+ * @param monthlyOptions an option whose expiry is only a month is that month's standard one
  */
 public record Spelling(
         @Nullable DecimalMark decimalMark,
@@ -18,8 +19,9 @@ public record Spelling(
         @Nullable LocalTime sessionStart,
         @Nullable Sign debitSign,
         boolean exactIds,
-        boolean raggedRows) {
-    public static final Spelling UNSTATED = new Spelling(null, null, null, null, null, false, false);
+        boolean raggedRows,
+        boolean monthlyOptions) {
+    public static final Spelling UNSTATED = new Spelling(null, null, null, null, null, false, false, false);
 
     public enum DecimalMark {
         POINT,

@@ -48,6 +48,7 @@ class BrokerExportsTest {
     Path folder;
 
     private Columns columns = Columns.AS_NAMED;
+    private Spelling spelling = Spelling.UNSTATED;
 
     private static Instrument defined(String name, Kind kind, String currency) {
         return new Instrument(name, kind, 99 * ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, currency, "main");
@@ -80,7 +81,7 @@ class BrokerExportsTest {
             POSITIONS   | Long/Short=S; Currency=EUR                       | -10 OAK
             POSITIONS   | quantity; Long=3; Short=8                        | -5 OAK
             POSITIONS   | Put/Call=P; Strike=75; Expiration=19-Mar-27      | 10 OAK   270319P00075000
-            POSITIONS   | Right=C; Strike=7.5; Expiry=202703               | 10 OAK   270319C00007500
+            POSITIONS   | Right=C; Strike=7.5; Expiry=20270319             | 10 OAK   270319C00007500
             FILLS       | instrument=ES; Contract Month=Mar27; Mult=50     | 10 ESH7 80
             POSITIONS   | Asset Class=STK; Strike=0; Expiry=-; Multiplier=1 | 10 OAK
             CASH        | Dr/Cr=DR                                         | -100 USD
@@ -111,6 +112,14 @@ class BrokerExportsTest {
             """)
     void aColumnOrNotationThatChangesARowIsRead(RowKind kind, String cells, String expected) throws IOException {
         assertThat(read(kind, row(kind, cells))).containsExactly(expected);
+    }
+
+    @Test
+    void aMonthAloneNamesAnOptionOnlyIfTheFileIsSaidToMeanTheMonthlyOne() throws IOException {
+        String text = row(RowKind.POSITIONS, "Right=C; Strike=7.5; Expiry=202703");
+        assertThat(read(RowKind.POSITIONS, text)).singleElement().asString().contains("--monthly-options");
+        spelling = new Spelling(null, null, null, null, null, false, false, true);
+        assertThat(read(RowKind.POSITIONS, text)).containsExactly("10 OAK   270319C00007500");
     }
 
     @ParameterizedTest
@@ -473,7 +482,7 @@ class BrokerExportsTest {
     private InputFile file(RowKind kind, String text) throws IOException {
         Path path = Files.writeString(folder.resolve("export.csv"), text);
         return new InputFile(
-                new CsvTable(path, kind, Spelling.UNSTATED, columns, NOW_NS, _ -> false, Directory.of(DEFINED)), kind);
+                new CsvTable(path, kind, spelling, columns, NOW_NS, _ -> false, Directory.of(DEFINED)), kind);
     }
 
     private InputFile checked(RowKind kind, String text) throws IOException {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -18,9 +17,10 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Result;
 import org.shortfall.fix.reports.Planner.Plan;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
-import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
 import org.shortfall.model.SourceGap;
@@ -67,12 +67,6 @@ public final class Booker {
         return book(messages, System.nanoTime());
     }
 
-    /** Precedes each Logon's messages. It never waits. */
-    public void takeUp() {
-        planner.spreads.takeUp();
-        planner.sendings.takeUp();
-    }
-
     private CompletableFuture<List<Settled>> save(Planner.Planned planned) {
         return submit(planned.batch().inputs)
                 .thenComposeAsync(outcomes -> settle(planned, outcomes.iterator()), Thread::startVirtualThread)
@@ -85,31 +79,15 @@ public final class Booker {
                 });
     }
 
-    /** A shard refuses an order's fill if the order is booked from summaries. Such a message is planned again, with look-ups. */
     private CompletableFuture<List<Settled>> settle(Planner.Planned planned, Iterator<Judged> outcomes) {
-        List<Plan> plans = planned.plans();
-        planned.lateShards().forEach(planner::recall);
-        List<Settled> settled = new ArrayList<>(plans.size());
-        Set<Input> lateDoubts = planner.spreads.lateDoubts();
-        List<Input> doubts = new ArrayList<>(lateDoubts);
-        List<Integer> refused = new ArrayList<>();
-        for (Plan plan : plans) {
-            settled.add(settle(plan, outcomes, doubts, () -> refused.add(settled.size())));
+        List<Settled> settled = new ArrayList<>(planned.plans().size());
+        List<Input> doubts = new ArrayList<>();
+        for (Plan plan : planned.plans()) {
+            settled.add(settle(plan, outcomes, doubts));
         }
-        CompletableFuture<?> doubted = doubts.isEmpty()
-                ? completedFuture(doubts)
-                : submitDoubts(doubts).thenRun(() -> doubts.forEach(lateDoubts::remove));
-        if (refused.isEmpty()) {
-            return doubted.thenApply(_ -> settled);
-        }
-        return save(planner.planAgain(
-                        refused.stream().map(row -> plans.get(row).meaning()).toList()))
-                .thenCombine(doubted, (again, _) -> {
-                    for (int i = 0; i < again.size(); i++) {
-                        settled.set(refused.get(i), again.get(i));
-                    }
-                    return settled;
-                });
+        return doubts.isEmpty()
+                ? completedFuture(settled)
+                : submitDoubts(doubts).thenApply(_ -> settled);
     }
 
     private CompletableFuture<?> submitDoubts(List<Input> doubts) {
@@ -141,10 +119,9 @@ public final class Booker {
     }
 
     /** A shard raises the doubt about a conflict itself. A refusal may leave no trace there, so its doubt is sent. */
-    private static Settled settle(Plan plan, Iterator<Judged> outcomes, List<Input> doubts, Runnable planAgain) {
+    private static Settled settle(Plan plan, Iterator<Judged> outcomes, List<Input> doubts) {
         String reason = plan.refusal();
         boolean saved = false;
-        boolean isRefusedOrderFill = false;
         plan.before().forEach(_ -> outcomes.next());
         for (Input input : plan.reports()) {
             Report report = (Report) Unsaved.withoutOrder(input);
@@ -152,30 +129,26 @@ public final class Booker {
             saved |= judged.outcome == Outcome.SAVED;
             if (judged.outcome == Outcome.CONFLICT) {
                 reason = report.id() + " was saved before with other content";
-            } else if (judged.outcome == Outcome.REFUSED && input instanceof OrderFill) {
-                isRefusedOrderFill = true;
             } else if (judged.outcome == Outcome.REFUSED) {
                 reason = judged.reason;
                 doubts.add(plan.meaning().journaled(Step.unbooked(report, reason)));
             }
         }
         plan.notes().forEach(note -> asBeforeVersion5(note, outcomes.next()).ifPresent(doubts::add));
-        if (isRefusedOrderFill) {
-            planAgain.run();
-        }
         Meaning meaning = plan.meaning();
-        Result result = !reason.isEmpty() ? Result.REJECTED : saved ? Result.SAVED : withNothingNew(plan);
+        Result result = !reason.isEmpty() ? Result.REJECTED : resultOf(plan, saved);
         return new Settled(result, meaning.type(), meaning.givenId(), reason);
     }
 
-    private static Result withNothingNew(Plan plan) {
+    private static Result resultOf(Plan plan, boolean isSaved) {
         List<Notice> notices = plan.meaning().notices();
         if (notices.isEmpty()) {
             return Result.IGNORED;
         }
-        boolean sumsUp =
-                notices.getFirst() instanceof Notice.Spread || notices.getFirst() instanceof Notice.SpreadAmended;
-        return sumsUp && plan.reports().isEmpty() ? Result.SUMMARY : Result.DUPLICATE;
+        boolean booksNoLeg = notices.getFirst() instanceof Notice.Spread
+                && plan.reports().stream()
+                        .allMatch(report -> report instanceof Execution fill && OrderSummary.is(fill));
+        return booksNoLeg ? Result.SUMMARY : isSaved ? Result.SAVED : Result.DUPLICATE;
     }
 
     /** A node refuses a batch whole, and only the report at fault may be rejected. */

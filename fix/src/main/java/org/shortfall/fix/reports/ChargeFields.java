@@ -1,6 +1,7 @@
 package org.shortfall.fix.reports;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,7 +25,7 @@ import org.shortfall.model.naming.Denomination;
  *
  * @param defined the instrument that was traded; null for a spread, or if it is not defined
  * @param mayBeStock it is not defined, and nothing says that it is of another kind
- * @param price as it is booked
+ * @param price as it is booked. For an order's total it is the average, or 0 if that is not known
  */
 record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBeStock, long price) {
     static final String COMMISSION = "commission";
@@ -46,6 +47,14 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
                 || tags.has(Field.GROSS_TRADE_AMT)
                 || tags.has(Field.NUM_DAYS_INTEREST)
                 || tags.has(Field.ACCRUED_INTEREST_RATE);
+    }
+
+    /** It never refuses. */
+    static boolean statesAnAmount(Tags report) {
+        return AMOUNTS.stream().anyMatch(report::states)
+                || report.states(Field.NET_MONEY)
+                || report.states(Field.SETTL_CURR_AMT)
+                || UnbookedFields.statesAnAmount(report);
     }
 
     /** It never refuses. */
@@ -130,7 +139,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         }
         Tags own = heading.own().has(Field.GROSS_TRADE_AMT) ? heading.own() : heading.shared();
         // An ExecutionReport gives the gross amount of its order's fills so far.
-        if (defined != null && isPaidInFull() && own.states(Field.GROSS_TRADE_AMT) && isOnlyFill()) {
+        if (defined != null && isPaidInFull() && own.states(Field.GROSS_TRADE_AMT) && !isOfOrder() && isOnlyFill()) {
             BigDecimal stated = own.number(Field.GROSS_TRADE_AMT).abs();
             BigDecimal asSent =
                     size().multiply(heading.report().number(Field.LAST_PX)).abs();
@@ -162,7 +171,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
 
     /** A fill that is charged nothing needs no input. A correction to nothing takes the earlier charges away. */
     private void add(Map<String, Charge> byKind, String kind, String stated, BigDecimal amount) {
-        if (amount.signum() == 0 && heading.event() == Event.TRADE) {
+        if (amount.signum() == 0 && heading.event() != Event.CORRECTION) {
             return;
         }
         boolean isUnclear = Denomination.of(heading.currency()).inHundredths()
@@ -198,6 +207,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         Tags own = where(field);
         boolean isComparable = own.states(field)
                 && isPaidInFull()
+                && (!isOfOrder() || (price != 0 && heading.report().states(Field.CUM_QTY)))
                 && isOwnCurrency(Denomination.of(heading.settlementCurrency()).currency())
                 && charges.stream().allMatch(charge -> isOwnCurrency(charge.currency()));
         if (!isComparable) {
@@ -215,7 +225,13 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
             // The premium of an option that is margined like a future is not paid at the trade.
             sound.add(charged);
         }
-        if (sound.stream().anyMatch(each -> each.abs().subtract(stated).abs().compareTo(Charge.ROUNDING) <= 0)) {
+        // An order's average price may be rounded to four decimals.
+        BigDecimal margin = isOfOrder()
+                ? gross.divide(Decimals.toBigDecimal(price).abs(), MathContext.DECIMAL64)
+                        .movePointLeft(4)
+                        .add(Charge.ROUNDING)
+                : Charge.ROUNDING;
+        if (sound.stream().anyMatch(each -> each.abs().subtract(stated).abs().compareTo(margin) <= 0)) {
             return Optional.empty();
         }
         return Optional.of(new Charge(
@@ -245,11 +261,15 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
     }
 
     private BigDecimal size() {
-        return heading.report().number(Field.LAST_QTY);
+        return heading.report().number(isOfOrder() ? Field.CUM_QTY : Field.LAST_QTY);
+    }
+
+    private boolean isOfOrder() {
+        return heading.event() == Event.ORDER_TOTAL;
     }
 
     private BigDecimal gross(Tags charge, Field currency) {
-        if (defined == null || !isOwnCurrency(charge.text(currency))) {
+        if (defined == null || !isOwnCurrency(charge.text(currency)) || (isOfOrder() && price == 0)) {
             throw new InvalidInputException("a charge is a percentage of a value that is not known in its currency");
         }
         return size().multiply(defined.exactMultiplier().toBigDecimal())

@@ -1,20 +1,40 @@
 package org.shortfall.fix.reports;
 
+import java.util.List;
+
 /** What a report does to the books. Both versions' spellings are accepted in either. */
 enum Event {
     TRADE,
     BUST,
     CORRECTION,
+
+    /** It reports no trade, and states the charges of all its order's fills. */
+    ORDER_TOTAL,
     NONE;
 
     static Event ofExecutionReport(Tags report) {
-        return switch (report.text(Field.EXEC_TRANS_TYPE)) {
+        Event event = switch (report.text(Field.EXEC_TRANS_TYPE)) {
             case "", "0" -> ofExecType(report);
             case "1" -> BUST;
             case "2" -> CORRECTION;
             case "3" -> NONE;
             default -> throw report.invalid(Field.EXEC_TRANS_TYPE, "0, 1, 2 or 3");
         };
+        return event == NONE && ChargeFields.statesAnAmount(report) && sumsUpItsOrder(report) ? ORDER_TOTAL : event;
+    }
+
+    /** FIX has ExecType B for this. Brokers also use the report that ends or restates an order, while others only repeat its terms. */
+    private static boolean sumsUpItsOrder(Tags report) {
+        String status = report.text(Field.ORD_STATUS);
+        return status.equals("B")
+                || switch (report.text(Field.EXEC_TYPE)) {
+                    case "B" -> true;
+                    case "3", "4", "C", "D" -> report.states(Field.CUM_QTY);
+                    case "I" ->
+                        report.states(Field.CUM_QTY)
+                                && List.of("2", "3", "4", "C").contains(status);
+                    default -> false;
+                };
     }
 
     private static Event ofExecType(Tags report) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.ReportDetails;
+import org.shortfall.model.UnbookedReport;
 
 /**
  * What a message says to one account besides its {@link Notice}. See {@link ReportDetails}.
@@ -22,19 +23,43 @@ record Extras(
         boolean isPossResend) {
     static final Extras NONE = new Extras(List.of(), "", false, null, "", false);
 
-    /** Empty if there is nothing to say. */
-    List<ReportDetails> details(ExecutionId id, Notice notice) {
-        if (charges.isEmpty() && !namesNoKind && busted == null) {
+    /** The doubt about the charges of a trade that is rejected. A file may bring the trade, but has no charges. */
+    List<UnbookedReport> unbookedCharges(Notice notice, String cause) {
+        ExecutionId id = switch (notice) {
+            case Notice.Traded traded -> traded.execution().id();
+            case Notice.Spread spread -> spread.id();
+            default -> null;
+        };
+        return id == null || charges.isEmpty()
+                ? List.of()
+                : List.of(new UnbookedReport(
+                        id.source(),
+                        id.tradeDate(),
+                        id.derived(Charge.OF).execId(),
+                        id.account(),
+                        notice instanceof Notice.Traded ? id.side() : null,
+                        "",
+                        cause));
+    }
+
+    /**
+     * Empty if there is nothing to say.
+     *
+     * @param needsOrder the shard must know its order, even if it has no charges
+     */
+    List<ReportDetails> details(ExecutionId id, Notice notice, boolean needsOrder) {
+        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder) {
             return List.of();
         }
         // An amendment is of its trade's order, whichever it names.
         String order = switch (notice) {
             case Notice.Traded traded -> traded.isLeg() || !traded.order().isEmpty() ? traded.order() : null;
             case Notice.Spread spread -> spread.order();
+            case Notice.OrderTotal total -> total.order();
             case Notice.Amended _, Notice.SpreadAmended _ -> null;
         };
-        boolean isOfTrade = notice instanceof Notice.Traded || notice instanceof Notice.Spread;
-        boolean isOfSummary = notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended;
+        boolean isOfTrade = !(notice instanceof Notice.Amended || notice instanceof Notice.SpreadAmended);
+        boolean isOfSummary = !(notice instanceof Notice.Traded || notice instanceof Notice.Amended);
         return List.of(new ReportDetails(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary));
     }
 }

@@ -149,7 +149,7 @@ final class Heading {
 
     /** What a bust or correction that can't be booked says of its trade. Otherwise empty. */
     List<String> readableRefs() {
-        return ifReadable(this::event) == Event.TRADE
+        return ifReadable(this::event) == Event.TRADE || ifReadable(this::event) == Event.ORDER_TOTAL
                 ? List.of()
                 : requireNonNullElse(ifReadable(this::checkedRefs), List.of());
     }
@@ -186,7 +186,7 @@ final class Heading {
         return sent == null || sent.equals(Instant.EPOCH) ? 0 : Times.toNs(sent) + placeNs();
     }
 
-    long placeNs() {
+    private long placeNs() {
         return Math.max(0, FieldTable.count(report.first(Field.MSG_SEQ_NUM))) % NS_IN_MS;
     }
 
@@ -343,7 +343,7 @@ final class Heading {
     }
 
     /** Whether {@link #sentNs} is surely not the time of a repeat. */
-    boolean showsFirstSending() {
+    private boolean showsFirstSending() {
         return !report.first(Field.POSS_RESEND).equals("Y")
                 && (report.has(Field.ORIG_SENDING_TIME)
                         || !report.first(Field.POSS_DUP_FLAG).equals("Y"));

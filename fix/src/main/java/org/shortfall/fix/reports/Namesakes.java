@@ -115,7 +115,7 @@ record Namesakes(Sightings sightings) {
         return doubts;
     }
 
-    /** A leg in the form that was not booked is only a name, with no time of its own. */
+    /** An alias has no time of its own. */
     private long timeOf(Sighting seen) {
         return seen.timeNs() != 0
                 ? seen.timeNs()

@@ -9,15 +9,6 @@ import org.shortfall.model.Quantity;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
 sealed interface Notice {
-    default String account() {
-        return switch (this) {
-            case Traded traded -> traded.execution.account();
-            case Spread spread -> spread.id.account();
-            case Amended amended -> amended.target.id.account();
-            case SpreadAmended amended -> amended.target.id.account();
-        };
-    }
-
     /** Its fills, if it reports a new trade that has other names than its ExecID. */
     default List<CapturedFill> captured() {
         return switch (this) {
@@ -47,7 +38,7 @@ sealed interface Notice {
     /**
      * The summary of a spread's fill.
      *
-     * @param legs empty unless it gives every leg's figures
+     * @param legs its {@link OrderSummary} if its legs are reported by themselves. Otherwise empty unless it gives every leg's figures
      * @param flaw why the figures that it gives can't be booked; otherwise empty
      * @param legAccounts the other accounts that its legs name
      */
@@ -60,6 +51,9 @@ sealed interface Notice {
             List<String> legAccounts,
             @Nullable Capture capture)
             implements Notice {}
+
+    /** A report of no trade that states all the charges of an order's fills. */
+    record OrderTotal(Execution summary, String order) implements Notice {}
 
     /**
      * What a trade capture says of itself, or an ExecutionReport that gives a TradeID.
@@ -99,7 +93,7 @@ sealed interface Notice {
      * @param id its own identity, whose date is a guess unless {@code isDated}
      * @param isNamedByContent it is a correction with no id of its own, which may bring back an earlier one's figures, and it
      *     shows when it was first sent
-     * @param sentNs see {@link Heading#sentNs}, and {@link Heading#placeNs} for {@code placeNs}
+     * @param sentNs see {@link Heading#sentNs}
      * @param isTimed it has a TransactTime
      */
     record Target(
@@ -110,24 +104,23 @@ sealed interface Notice {
             boolean isCapture,
             boolean isNamedByContent,
             long sentNs,
-            long placeNs,
-            boolean isTimed,
-            boolean showsFirstSending) {
+            boolean isTimed) {
         public Target {
             refs.forEach(id::withExecId);
         }
 
         /**
          * When a correction was made. Many repeat their trade's time, as a capture is meant to, and then the order of sending decides.
+         * The shard flags the account if that matters.
          *
          * @param tradeNs zero if it is not known
          */
         long madeNs(long tradeNs) {
-            return Math.max(timeNs + placeNs, repeatsTimeOf(tradeNs) ? sentNs : 0);
+            return hasOwnTime(tradeNs) ? timeNs : Math.max(timeNs, sentNs);
         }
 
-        boolean isRankedByFirstSending(long tradeNs) {
-            return showsFirstSending && sentNs != 0 && (!isTimed || repeatsTimeOf(tradeNs));
+        boolean hasOwnTime(long tradeNs) {
+            return isTimed && !repeatsTimeOf(tradeNs);
         }
 
         private boolean repeatsTimeOf(long tradeNs) {

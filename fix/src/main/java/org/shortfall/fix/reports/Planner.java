@@ -12,10 +12,9 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
-import org.shortfall.model.FillTrace;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Report;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.StatedTerms;
@@ -55,10 +54,7 @@ final class Planner {
     }
 
     /** The batch has each plan's inputs in the order above, but those for later come after all the rest. */
-    record Planned(List<Plan> plans, Unsaved.Batch batch, Set<Integer> lateShards) {}
-
-    final SpreadsByShard spreads;
-    final Sendings sendings;
+    record Planned(List<Plan> plans, Unsaved.Batch batch) {}
 
     private final FixSession session;
     private final ClusterDirectory directory;
@@ -66,7 +62,7 @@ final class Planner {
     private final Sightings sightings;
     private final Targets targets;
     private final Namesakes namesakes;
-    private final UnpricedCharges unpriced;
+    private final Spreads spreads;
     private ReportReader reader;
 
     /** Whether a correction in this batch states charges, which must not pass those of its trade. */
@@ -78,26 +74,13 @@ final class Planner {
         this.unsaved = unsaved;
         sightings = new Sightings(client, unsaved);
         reader = new ReportReader(session, Directory.of(List.of()));
-        spreads = new SpreadsByShard(session.source(), client, sightings);
-        unpriced = new UnpricedCharges(sightings);
+        spreads = new Spreads(session, sightings);
         namesakes = new Namesakes(sightings);
-        sendings = new Sendings(session.senderCompId());
-        targets = new Targets(sightings, spreads, sendings);
+        targets = new Targets(sightings);
     }
 
     synchronized Planned plan(List<String> messages, long cameNs) {
-        sendings.beginBatch(messages, reader);
-        return plan(read(messages, directory.asOf(cameNs)), false);
-    }
-
-    /** For messages whose {@link OrderFill}s were refused. */
-    synchronized Planned planAgain(List<Meaning> meanings) {
-        return plan(meanings, true);
-    }
-
-    /** See {@link SpreadsByShard#recallFor}. */
-    synchronized void recall(int shard) {
-        spreads.recall(shard);
+        return plan(read(messages, directory.asOf(cameNs)));
     }
 
     private List<Meaning> read(List<String> messages, Directory instruments) {
@@ -111,9 +94,8 @@ final class Planner {
         return meanings;
     }
 
-    private Planned plan(List<Meaning> meanings, boolean wereRefused) {
+    private Planned plan(List<Meaning> meanings) {
         sightings.beginBatch();
-        Set<Integer> lateShards = spreads.recallFor(meanings);
         correctsCharges = targets.holdsAny()
                 || meanings.stream()
                         .anyMatch(meaning -> meaning.amends() != null
@@ -123,7 +105,7 @@ final class Planner {
         for (Meaning meaning : meanings) {
             meaning.refused().forEach(trade -> wanted.add(trade.id()));
             for (int i = 0; i < meaning.notices().size(); i++) {
-                addLookUps(meaning.notices().get(i), wereRefused, wanted);
+                addLookUps(meaning.notices().get(i), wanted);
                 wanted.addAll(Namesakes.toLookUp(
                         meaning.notices().get(i), meaning.extras().get(i)));
             }
@@ -131,12 +113,12 @@ final class Planner {
         if (!wanted.isEmpty()) {
             sightings.fetch(wanted);
         }
-        Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin(), lateShards);
+        Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin());
         List<Input> inputs = planned.batch.inputs;
         Set<Meaning> released = new HashSet<>();
         try {
             for (Meaning meaning : meanings) {
-                Plan plan = plan(meaning, wereRefused);
+                Plan plan = plan(meaning);
                 int first = inputs.size();
                 add(plan, planned);
                 plan.notes.addAll(addHeld(inputs, first, released));
@@ -175,7 +157,7 @@ final class Planner {
             };
             for (Meaning held : name == null ? List.<Meaning>of() : targets.heldFor(name)) {
                 if (added.add(held)) {
-                    Plan plan = plan(held, false);
+                    Plan plan = plan(held);
                     Stream.of(plan.before, plan.reports, plan.notes, plan.later).forEach(inputs::addAll);
                 }
             }
@@ -184,22 +166,9 @@ final class Planner {
     }
 
     /** Those of the common notices. The rest are rare enough to ask for themselves. */
-    private void addLookUps(Notice notice, boolean wasRefused, List<ExecutionId> wanted) {
+    private void addLookUps(Notice notice, List<ExecutionId> wanted) {
         switch (notice) {
-            case Notice.Traded traded
-            when wasRefused || spreads.of(notice.account()).asksAbout(traded) -> {
-                wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
-                wanted.addAll(UnpricedCharges.toLookUp(traded));
-                wanted.addAll(spreads.of(notice.account()).toLookUp(traded.execution(), traded.order(), false));
-            }
-            case Notice.Spread spread -> {
-                wanted.addAll(Spreads.signs(spread.id(), spread.order()));
-                wanted.addAll(Spreads.namesInAFile(spread));
-                wanted.addAll(UnpricedCharges.toLookUp(spread));
-                for (Execution leg : spread.legs()) {
-                    wanted.addAll(spreads.of(notice.account()).toLookUp(leg, spread.order(), true));
-                }
-            }
+            case Notice.Spread spread -> wanted.addAll(spreads.toLookUp(spread));
             case Notice.Amended amended ->
                 amended.target()
                         .refs()
@@ -222,7 +191,7 @@ final class Planner {
                         .orElse(meaning);
     }
 
-    private Plan plan(Meaning read, boolean wasRefused) {
+    private Plan plan(Meaning read) {
         Meaning meaning = inItsTradesTerms(read);
         Plan plan = new Plan(meaning);
         meaning.doubts().forEach(plan.notes::add);
@@ -234,7 +203,7 @@ final class Planner {
             plan.notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs(), meaning));
         }
         for (int i = 0; i < meaning.notices().size(); i++) {
-            plan = add(meaning.notices().get(i), meaning.extras().get(i), wasRefused, plan);
+            plan = add(meaning.notices().get(i), meaning.extras().get(i), plan);
         }
         plan.notes.replaceAll(meaning::journaled);
         if (!meaning.claims().isEmpty()) {
@@ -245,7 +214,7 @@ final class Planner {
         return plan;
     }
 
-    private Plan add(Notice read, Extras extras, boolean wasRefused, Plan plan) {
+    private Plan add(Notice read, Extras extras, Plan plan) {
         Notice notice = read instanceof Notice.Traded traded ? namesakes.asSaved(traded, extras) : read;
         if (notice instanceof Notice.Traded traded && extras.isPossResend()) {
             plan.notes.addAll(namesakes.inOtherAccounts(traded.execution()));
@@ -254,20 +223,15 @@ final class Planner {
                 && !spread.legs().isEmpty()) {
             plan.notes.addAll(namesakes.inOtherAccounts(spread.legs().getFirst()));
         }
-        Step step = step(notice, extras, wasRefused, plan.meaning);
+        Step step = step(notice, extras, plan.meaning);
         step.reports().forEach(plan.reports::add);
-        step.notes().forEach(note -> addNote(note, plan));
-        if (notice instanceof Notice.Spread spread
-                && spread.legs().isEmpty()
-                && !extras.charges().isEmpty()) {
-            unpriced.ofSummary(
-                    spread,
-                    spreads.of(notice.account()).orderOf(spread.id(), spread.order()),
-                    note -> addNote(note, plan));
+        plan.notes.addAll(step.notes());
+        if (!step.refusal().isEmpty()) {
+            plan.notes.addAll(extras.unbookedCharges(notice, step.refusal()));
             return plan.refused(step.refusal());
         }
-        if (!step.refusal().isEmpty()) {
-            return plan.refused(step.refusal());
+        if (step.reports().isEmpty()) {
+            return plan;
         }
         ExecutionId charged = switch (notice) {
             case Notice.Traded traded -> {
@@ -277,26 +241,20 @@ final class Planner {
                 yield id;
             }
             case Notice.Spread spread -> {
-                plan.later.addAll(Namesakes.namesOfSummary(spread));
-
-                yield spread.legs().isEmpty()
-                        ? spread.id()
-                        : spread.legs().getFirst().id();
+                Execution first = spread.legs().getFirst();
+                plan.later.addAll(OrderSummary.is(first) ? List.of() : Namesakes.namesOfSummary(spread));
+                yield first.id();
             }
+            case Notice.OrderTotal total -> total.summary().id();
             case Notice.Amended _, Notice.SpreadAmended _ ->
                 (ExecutionId) ((Report) step.reports().getFirst()).id();
         };
-        extras.details(charged, notice).forEach(details -> addNote(details, plan));
-        if (notice instanceof Notice.Traded traded) {
-            spreads.of(charged.account()).orderOf(charged, traded.order()).ifPresent(order -> {
-                unpriced.ofLeg(traded.execution(), order, note -> addNote(note, plan));
-                if (step.reports().isEmpty()
-                        && !extras.charges().isEmpty()
-                        && order.hasNamesakeOf(traded.execution())) {
-                    plan.notes.add(aboutCharges(
-                            charged, "two legs have this ExecID and side, so the charges of one may be missing"));
-                }
-            });
+        boolean isTiedLeg = notice instanceof Notice.Traded traded && traded.isLeg() && spreads.comeInBothForms();
+        for (ReportDetails details : extras.details(charged, notice, isTiedLeg)) {
+            // A summary that has its leg's ExecID must find that the leg is a drop copy's.
+            boolean mayWait = !correctsCharges && !isTiedLeg;
+            List<Input> place = !details.isOfTrade() ? plan.before : mayWait ? plan.later : plan.notes;
+            place.add(details);
         }
         if (extras.flaw().isEmpty()) {
             return plan;
@@ -317,16 +275,6 @@ final class Planner {
                 trade.execId() + ": " + cause);
     }
 
-    private void addNote(Input note, Plan plan) {
-        List<Input> place = switch (note) {
-            case ReportDetails details ->
-                !details.isOfTrade() ? plan.before : correctsCharges ? plan.notes : plan.later;
-            case FillTrace trace when trace.form() == FillTrace.Form.PLAIN -> plan.later;
-            default -> plan.notes;
-        };
-        place.add(note);
-    }
-
     private static void addClaims(Input report, Meaning meaning, List<Input> before) {
         String instrument = switch (report) {
             case Execution fill -> fill.instrument();
@@ -339,7 +287,7 @@ final class Planner {
         }
     }
 
-    private Step step(Notice notice, Extras extras, boolean wasRefused, Meaning meaning) {
+    private Step step(Notice notice, Extras extras, Meaning meaning) {
         List<CapturedFill> captured = notice.captured();
         try {
             captured.forEach(fill -> fill.requireCertain(sightings));
@@ -348,12 +296,13 @@ final class Planner {
             return new Step(List.of(), List.of(Step.unbooked(captured.getFirst().fill(), cause)), cause);
         }
         Step step = switch (notice) {
-            case Notice.Traded traded -> spreads.of(notice.account()).fill(traded, wasRefused);
-            case Notice.Spread spread -> spreads.of(notice.account()).summary(spread, extras.charges());
+            case Notice.Traded traded -> spreads.fill(traded);
+            case Notice.OrderTotal total -> Step.of(List.of(total.summary()));
+            case Notice.Spread spread -> spreads.summary(spread);
             case Notice.Amended amended -> targets.amendment(amended, meaning, extras);
-            case Notice.SpreadAmended amended -> targets.amendment(amended, meaning, extras);
+            case Notice.SpreadAmended amended -> targets.amendment(amended, meaning, extras, spreads.comeInBothForms());
         };
-        return captured.isEmpty()
+        return captured.isEmpty() || step.reports().isEmpty()
                 ? step
                 : step.and(captured.stream().flatMap(CapturedFill::aliases).toList());
     }

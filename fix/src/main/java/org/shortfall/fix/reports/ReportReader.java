@@ -5,18 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Heading.Form;
-import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Quantity;
-import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
@@ -44,12 +43,14 @@ final class ReportReader {
     private final FixSession session;
     private final Directory directory;
     private final Contracts contracts;
+    private final boolean legsComeApart;
     private final FieldTable table = new FieldTable();
 
     ReportReader(FixSession session, Directory directory) {
         this.session = session;
         this.directory = directory;
         contracts = new Contracts(session);
+        legsComeApart = session.spreadForm().equals(Optional.of(FixSession.SpreadForm.BOTH));
     }
 
     boolean uses(Directory other) {
@@ -90,7 +91,8 @@ final class ReportReader {
             List<Extras> extras = new ArrayList<>(headings.size());
             for (int i = 0; !isIdle && i < headings.size(); i++) {
                 notices.add(notice(headings.get(i), securities, traded));
-                extras.add(extras(headings.get(i), notices.getLast(), securities, traded));
+                extras.add(
+                        new ExtrasReader(headings.get(i), securities, legsComeApart).read(notices.getLast(), traded));
             }
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
@@ -135,13 +137,6 @@ final class ReportReader {
         }
     }
 
-    /** See {@link Heading#sentNs}. */
-    long sentNs(String text) {
-        Tags sent = Tags.parse(text, table);
-        Tags report = requireNonNullElse(wrappedIn(sent, sent.first(Field.MSG_TYPE)), sent);
-        return requireNonNullElse(Heading.ifReadable(new Heading(session, Form.OTHER, report, report)::sentNs), 0L);
-    }
-
     private static @Nullable Tags wrappedIn(Tags sent, String type) {
         String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
         return payload.startsWith(OPENING) && payload.endsWith(CLOSING)
@@ -157,7 +152,7 @@ final class ReportReader {
         Tags report = heading.report();
         boolean statesKind =
                 report.has(Field.SYMBOL) && (report.has(Field.SECURITY_TYPE) || report.has(Field.CFI_CODE));
-        return heading.event() == Event.TRADE || statesKind ? "" : text;
+        return heading.amends() == null || statesKind ? "" : text;
     }
 
     private static Form formOf(String type, boolean isWrapped) {
@@ -185,9 +180,12 @@ final class ReportReader {
                 .toList();
     }
 
-    private static Notice notice(Heading heading, Securities securities, String traded) {
+    private Notice notice(Heading heading, Securities securities, String traded) {
         Tags report = heading.report();
         Event event = heading.event();
+        if (event == Event.ORDER_TOTAL) {
+            return total(heading);
+        }
         if (isSummary(heading)) {
             return summary(heading, securities, event);
         }
@@ -219,117 +217,41 @@ final class ReportReader {
                 heading.capture());
     }
 
-    private static Extras extras(Heading heading, Notice notice, Securities securities, String traded) {
-        Tags report = heading.report();
-        boolean isPossResend = report.message().first(Field.POSS_RESEND).equals("Y");
-        String execId =
-                notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
-        if (heading.event() == Event.BUST) {
-            ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(heading, securities, traded) : null;
-            boolean namesNoKind = busted != null && securities.namesNoKind(report, busted.instrument());
-            return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
+    private static Notice total(Heading heading) {
+        if (heading.order().isEmpty()) {
+            throw new InvalidInputException("it states an order's charges, and " + Field.ORDER_ID + " is missing");
         }
-        Notice.Figures figures = switch (notice) {
-            case Notice.Traded(Execution fill, String _, boolean _, Notice.Capture _) ->
-                new Notice.Figures(fill.instrument(), Quantity.ZERO, fill.price());
-            case Notice.Amended amended -> amended.figures();
-            default -> null;
-        };
-        String name = figures == null ? "" : figures.instrument();
-        boolean namesNoKind = notice instanceof Notice.Amended && securities.namesNoKind(report, name);
-        String meant = figures == null ? "" : securities.meantBy(report, name, traded);
-        List<Charge> charges = List.of();
-        String flaw = "";
-        ChargeFields amounts = null;
-        if (ChargeFields.areIn(heading)) {
-            Instrument defined = meant.isEmpty() ? null : securities.definition(meant);
-            boolean mayBeStock = defined == null
-                    && notice instanceof Notice.Traded
-                    && (securities.namesNoKind(report, name)
-                            || report.first(Field.SECURITY_TYPE).equals("CS"));
-            amounts = new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price());
-            try {
-                charges = amounts.read();
-            } catch (InvalidInputException e) {
-                flaw = "the trade is booked without its charges: " + e.getMessage();
-            }
-        }
-        try {
-            if (amounts != null && flaw.isEmpty()) {
-                amounts.checkImpliedAmounts(charges);
-            }
-            checkUnbookedFields(heading, notice, securities, meant);
-        } catch (InvalidInputException e) {
-            flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
-        }
-        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty()
-                ? Extras.NONE
-                : new Extras(charges, flaw, namesNoKind, null, execId, isPossResend);
+        return new Notice.OrderTotal(
+                OrderSummary.ofTotal(heading.id(Side.BUY), heading.order(), heading.tradeTimeNs()), heading.order());
     }
 
-    private static void checkUnbookedFields(Heading heading, Notice notice, Securities securities, String meant) {
-        UnbookedFields.checkAmounts(heading);
-        List<Execution> legs = switch (notice) {
-            case Notice.Spread spread -> spread.legs();
-            case Notice.SpreadAmended amended -> amended.legs();
-            default -> List.of();
-        };
-        if (!legs.isEmpty()) {
-            new Legs(heading, securities).checkUnbookedFields(legs);
-        } else if (meant.isEmpty()) {
-            UnbookedFields.checkSettlement(heading, heading.currency());
-        } else {
-            new UnbookedFields(heading, heading.report(), meant, securities).check(InstrumentFields.REPORT);
-        }
-    }
-
-    /** A bust needs no figures, so what can't be read of them is passed over. Null if nothing is left. */
-    private static ReportDetails.@Nullable Busted busted(Heading heading, Securities securities, String traded) {
-        Tags report = heading.report();
-        String name = requireNonNullElse(
-                Heading.ifReadable(() -> securities.name(report, heading.id().tradeDate())), "");
-        // A name that is not defined may be the venue's code for the product.
-        String known = securities.definition(name) == null && securities.namesNoKind(report, name) ? "" : name;
-        Quantity size = Heading.ifReadable(
-                () -> Quantity.of("", report.number(Field.LAST_QTY)).abs());
-        String meant = securities.meantBy(report, known, traded);
-        Long price = meant.isEmpty()
-                ? null
-                : Heading.ifReadable(
-                        () -> securities.price(report, InstrumentFields.REPORT, meant, heading.currency()));
-        return meant.isEmpty() && size == null
-                ? null
-                : new ReportDetails.Busted(
-                        meant.equals(known) ? known : "",
-                        requireNonNullElse(size, Quantity.ZERO),
-                        requireNonNullElse(price, 0L));
-    }
-
-    private static Notice summary(Heading heading, Securities securities, Event event) {
+    private Notice summary(Heading heading, Securities securities, Event event) {
         Legs legs = new Legs(heading, securities);
         if (event != Event.TRADE) {
             boolean isBust = event == Event.BUST;
-            return new Notice.SpreadAmended(target(heading, Side.BUY), isBust, isBust ? List.of() : legs.read());
+            List<Execution> corrected = isBust ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
+            return new Notice.SpreadAmended(
+                    target(heading, Side.BUY), isBust, requireNonNullElse(corrected, List.of()));
         }
+        ExecutionId id = heading.id(Side.BUY);
+        long timeNs = heading.tradeTimeNs();
+        // It refuses an ExecID that leaves no room for a leg's number.
+        List<Execution> itself = List.of(OrderSummary.ofSpread(id, timeNs));
         try {
             return new Notice.Spread(
-                    heading.id(Side.BUY),
+                    id,
                     heading.order(),
-                    heading.tradeTimeNs(),
-                    legs.read(),
+                    timeNs,
+                    legsComeApart ? itself : legs.read(),
                     "",
                     List.of(),
                     heading.capture());
         } catch (InvalidInputException e) {
-            // It matters only if the legs don't come by themselves.
+            if (legsComeApart) {
+                throw e;
+            }
             return new Notice.Spread(
-                    heading.id(Side.BUY),
-                    heading.order(),
-                    heading.tradeTimeNs(),
-                    List.of(),
-                    String.valueOf(e.getMessage()),
-                    legs.otherAccounts(),
-                    null);
+                    id, heading.order(), timeNs, List.of(), String.valueOf(e.getMessage()), legs.otherAccounts(), null);
         }
     }
 
@@ -356,8 +278,6 @@ final class ReportReader {
                 heading.form() == Form.TRADE_CAPTURE,
                 heading.isNamedByContent(),
                 heading.sentNs(),
-                heading.placeNs(),
-                heading.report().has(Field.TRANSACT_TIME),
-                heading.showsFirstSending());
+                heading.report().has(Field.TRANSACT_TIME));
     }
 }

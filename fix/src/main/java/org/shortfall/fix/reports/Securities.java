@@ -155,7 +155,8 @@ final class Securities {
         Instrument named = symbols.isEmpty() ? null : directory.find(name);
         boolean namesMore = symbols.isEmpty() || (named != null && named.kind().isOption());
         List<String> names = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
-                .map(each -> withScaledStrike(each, tags.text(block.symbol())).identify(directory))
+                .map(each -> withScaledStrike(each, tags.text(block.symbol())))
+                .map(each -> (session.hasMonthlyOptions() ? each.withMonthlyOptions() : each).identify(directory))
                 .toList();
         for (String other : names.subList(1, names.size())) {
             if (!unpadded(other).equals(unpadded(names.getFirst()))) {
@@ -283,7 +284,11 @@ final class Securities {
 
     /** {@code currency} is empty if none is stated. */
     long price(Tags tags, InstrumentFields block, String name, String currency) {
-        BigDecimal price = perUnit(tags, block, name).multiply(scale(name, tags.text(block.symbol())));
+        return price(tags, block, block.price(), name, currency);
+    }
+
+    long price(Tags tags, InstrumentFields block, Field field, String name, String currency) {
+        BigDecimal price = perUnit(tags, block, field, name).multiply(scale(name, tags.text(block.symbol())));
         if (!currency.isEmpty()) {
             Denomination stated = Denomination.of(currency);
             Instrument defined = name.isEmpty() ? null : definition(name);
@@ -298,13 +303,13 @@ final class Securities {
                         "the quantity is in %s, but %s is booked in %s".formatted(stated, name, defined.instrument()));
             }
         }
-        return Decimals.of(block.price().toString(), price);
+        return Decimals.of(field.toString(), price);
     }
 
-    private BigDecimal perUnit(Tags tags, InstrumentFields block, String name) {
+    private BigDecimal perUnit(Tags tags, InstrumentFields block, Field field, String name) {
         return switch (tags.text(block.priceType())) {
-            case "", "2" -> tags.number(block.price());
-            case "1" -> percentOfPar(tags, block.price(), name);
+            case "", "2" -> tags.number(field);
+            case "1" -> percentOfPar(tags, field, name);
             default -> {
                 if (!tags.has(block.parPrice())) {
                     throw tags.invalid(block.priceType(), "a price per unit or a percentage of par");

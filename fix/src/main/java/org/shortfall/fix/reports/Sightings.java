@@ -37,7 +37,7 @@ final class Sightings {
         known.clear();
     }
 
-    Optional<Input> onItsWay(ExecutionId id) {
+    private Optional<Input> onItsWay(ExecutionId id) {
         return unsaved.find(id);
     }
 
@@ -57,12 +57,6 @@ final class Sightings {
                 .toList();
         calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
-    }
-
-    /** Looks them up again. What is known of one shard's is then of one moment, whatever another copy of the session saves. */
-    void refresh(List<ExecutionId> ids) {
-        ids.forEach(known::remove);
-        fetch(ids);
     }
 
     /** Returns once every shard has it. One from before version 5 refuses it. */
@@ -115,11 +109,6 @@ final class Sightings {
             at = among(List.of(named)).stream().findFirst();
         }
         return at.map(Sighting::trade);
-    }
-
-    /** Nothing if its name is taken. One that is on its way goes again, since this may be the batch that failed to save it. */
-    List<ExecutionAlias> toSave(ExecutionAlias alias) {
-        return !has(alias.id()) || onItsWay(alias.id()).equals(Optional.of(alias)) ? List.of(alias) : List.of();
     }
 
     boolean has(ExecutionId id) {

@@ -12,7 +12,7 @@ import org.shortfall.model.UnbookedReport;
  * What to journal for a notice.
  *
  * @param reports the fills, busts and corrections, whose outcomes are the message's
- * @param notes what else is saved with them: doubts, aliases, and how a spread's order is booked
+ * @param notes what else is saved with them: doubts and aliases
  * @param refusal why the counterparty is sent a reject; otherwise empty
  */
 record Step(List<? extends Input> reports, List<? extends Input> notes, String refusal) {

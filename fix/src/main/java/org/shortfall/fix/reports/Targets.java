@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CorrectionSent;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
@@ -21,6 +22,7 @@ import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Report;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
@@ -43,16 +45,12 @@ final class Targets {
     private record Name(String account, String execId) {}
 
     private final Sightings sightings;
-    private final SpreadsByShard spreads;
-    private final Sendings sendings;
 
     /** Corrections that can be read only in their trade's terms, by its name, oldest first. */
     private final SequencedMap<Name, Map<ExecutionId, Meaning>> held = new LinkedHashMap<>();
 
-    Targets(Sightings sightings, SpreadsByShard spreads, Sendings sendings) {
-        this.sendings = sendings;
+    Targets(Sightings sightings) {
         this.sightings = sightings;
-        this.spreads = spreads;
     }
 
     Step amendment(Notice.Amended amended, Meaning meaning, Extras extras) {
@@ -64,7 +62,11 @@ final class Targets {
             UnbookedReport doubt = doubt(target, own.execId(), "its trade is not in account " + own.account());
             Step step = amended.needsItsTrade()
                     ? hold(target, meaning)
-                    : Step.of(List.of(amend(awaited, own.execId(), amended.figures(), target.madeNs(0))));
+                    : amendment(
+                            amend(awaited, own.execId(), amended.figures(), target.madeNs(0)),
+                            target,
+                            0,
+                            extras.charges());
             return step.and(forHolders(doubt, target.refs(), meaning));
         }
         ExecutionId trade = seen.getFirst().id();
@@ -72,7 +74,11 @@ final class Targets {
         List<Sighting> ofDate = seen.stream()
                 .filter(each -> each.id().tradeDate().equals(trade.tradeDate()))
                 .toList();
-        long tradeNs = ofDate.stream().mapToLong(Sighting::timeNs).max().orElse(0);
+        long tradeNs = ofDate.stream()
+                .flatMap(each -> sightings.tradeOf(each).stream())
+                .mapToLong(Execution::timeNs)
+                .findFirst()
+                .orElse(0);
         List<Execution> meant = target.isDated()
                 ? List.of()
                 : seen.stream()
@@ -105,9 +111,19 @@ final class Targets {
             aliases.add(new ExecutionAlias(trade.withExecId(givenExecId), id.execId()));
         }
         Report report = amend(trade, id.execId(), amended.figures(), madeNs);
-        return Step.of(List.of(report))
-                .and(sendings.after(report, target, tradeNs, extras.charges()))
-                .and(aliases);
+        return amendment(report, target, tradeNs, extras.charges()).and(aliases);
+    }
+
+    private static Step amendment(Report report, Notice.Target target, long tradeNs, List<Charge> charges) {
+        return Step.of(List.of(report)).and(ifUntimed(report, target, tradeNs, charges));
+    }
+
+    /** The shard must know if a correction's time is only that of its sending. */
+    private static List<CorrectionSent> ifUntimed(
+            Report report, Notice.Target target, long tradeNs, List<Charge> charges) {
+        return report instanceof ExecutionCorrection correction && !target.hasOwnTime(tradeNs)
+                ? List.of(new CorrectionSent(correction.id(), target.sentNs(), charges))
+                : List.of();
     }
 
     /** If this session does not bring the trade, the doubt stays. */
@@ -143,7 +159,7 @@ final class Targets {
     /** The same doubt for each other account that has a trade of these names, or a leg of such a summary. */
     List<UnbookedReport> forHolders(UnbookedReport doubt, List<String> refs, Meaning meaning) {
         List<String> names = refs.stream()
-                .flatMap(ref -> Stream.of(ref, ExecutionId.ofLeg(ref, 1)))
+                .flatMap(ref -> Stream.of(ref, ExecutionId.ofLeg(ref, 0), ExecutionId.ofLeg(ref, 1)))
                 .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
                 .toList();
         // Each trade is saved either before the search, or after its shard has heard of this.
@@ -163,18 +179,32 @@ final class Targets {
                 id.source(), target.isDated() ? id.tradeDate() : null, execId, id.account(), null, "", cause);
     }
 
-    Step amendment(Notice.SpreadAmended amended, Meaning meaning, Extras extras) {
+    /** @param legsComeApart the session reports each leg by itself too, so the summary has only its charges to give back */
+    Step amendment(Notice.SpreadAmended amended, Meaning meaning, Extras extras, boolean legsComeApart) {
         Notice.Target target = amended.target();
         try {
-            return ofLegs(amended, extras.charges());
+            List<String> names =
+                    target.refs().stream().map(ref -> ExecutionId.ofLeg(ref, 0)).toList();
+            List<Sighting> summaries = find(target, names, List.of(Side.BUY));
+            if (summaries.isEmpty()) {
+                return ofLegs(amended, extras.charges());
+            }
+            Sighting summary = summaries.getFirst();
+            long tradeNs = sightings.tradeOf(summary).map(Execution::timeNs).orElse(0L);
+            Notice.Figures figures = amended.isBust() ? null : new Notice.Figures("", Quantity.ZERO, Decimals.ONE);
+            Report report =
+                    amend(summary.id(), ExecutionId.ofLeg(target.id().execId(), 0), figures, target.madeNs(tradeNs));
+            return amendment(report, target, tradeNs, extras.charges());
         } catch (InvalidInputException e) {
-            UnbookedReport doubt =
-                    doubt(target, ExecutionId.ofLeg(target.id().execId(), 1), String.valueOf(e.getMessage()));
+            UnbookedReport doubt = doubt(
+                    target,
+                    ExecutionId.ofLeg(target.id().execId(), legsComeApart ? 0 : 1),
+                    String.valueOf(e.getMessage()));
             return new Step(List.of(), List.of(doubt), doubt.cause()).and(forHolders(doubt, target.refs(), meaning));
         }
     }
 
-    /** Each leg is found under the summary's name, whichever form it was booked from. */
+    /** For a summary whose legs were booked from it. */
     private Step ofLegs(Notice.SpreadAmended amended, List<Charge> charges) {
         Notice.Target target = amended.target();
         List<String> firstLegs =
@@ -182,11 +212,8 @@ final class Targets {
         ExecutionId first = find(target, firstLegs, List.of(Side.values())).stream()
                 .map(Sighting::id)
                 .findFirst()
-                .orElseThrow(() -> new InvalidInputException("no leg is known by the summary that it names"));
+                .orElseThrow(() -> new InvalidInputException("the summary that it names is not booked"));
         String summary = target.refs().get(firstLegs.indexOf(first.execId()));
-        if (target.refs().stream().anyMatch(ref -> spreads.of(first.account()).awaitsLegOf(first, ref))) {
-            throw new InvalidInputException("not every leg of the summary that it names is booked");
-        }
         List<Sighting> legs = sightings.among(IntStream.rangeClosed(1, ExecutionId.MOST_LEGS)
                 .boxed()
                 .flatMap(leg -> Stream.of(Side.values())
@@ -201,8 +228,7 @@ final class Targets {
                     ExecutionId.ofLeg(target.id().execId(), reports.size() + 1),
                     figures,
                     target.madeNs(leg.timeNs())));
-            sent.addAll(
-                    sendings.after(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
+            sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
         }
         return Step.of(reports).and(sent);
     }

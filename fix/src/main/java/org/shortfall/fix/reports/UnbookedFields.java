@@ -56,6 +56,10 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
     /** Sources differ over whether a maturity on a holiday moves to a business day. */
     private static final int MOST_DAYS_APART = 5;
 
+    static boolean statesAnAmount(Tags report) {
+        return OTHER_AMOUNTS.stream().anyMatch(report::states);
+    }
+
     /** For the fields that are the same whatever the instrument. */
     static void checkAmounts(Heading heading) {
         for (Tags part : heading.parts()) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -57,7 +56,11 @@ final class Unsaved {
 
     private void index(Batch batch) {
         for (; batch.indexed < batch.inputs.size(); batch.indexed++) {
-            forEachSaved(batch.inputs.get(batch.indexed), byId::put);
+            // An alias that names a trade again must not hide the trade.
+            forEachSaved(
+                    batch.inputs.get(batch.indexed),
+                    (id, input) ->
+                            byId.merge(id, input, (known, _) -> input instanceof ExecutionAlias ? known : input));
         }
     }
 
@@ -65,16 +68,10 @@ final class Unsaved {
         return input instanceof OrderFill fill ? fill.execution() : input;
     }
 
-    /** Gives what a shard may save for the input, under each identity. */
+    /** Gives what a shard saves for the input, if that has an identity. */
     private static void forEachSaved(Input input, BiConsumer<ExecutionId, Input> action) {
-        switch (input) {
-            case OrderFill(Execution fill, String order) -> {
-                ExecutionId first =
-                        OrderFill.firstFill(fill.id(), order, fill.id().side());
-                action.accept(fill.id(), fill);
-                action.accept(first, new ExecutionAlias(first, fill.id().execId()));
-            }
-            case Report report -> action.accept((ExecutionId) report.id(), input);
+        switch (withoutOrder(input)) {
+            case Report report -> action.accept((ExecutionId) report.id(), report);
             case ExecutionAlias alias -> action.accept(alias.id(), input);
             default -> {}
         }

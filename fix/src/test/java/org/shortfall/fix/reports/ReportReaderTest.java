@@ -82,7 +82,7 @@ class ReportReaderTest {
 
     private static final Map<FixSession, ReportReader> USED_READERS = new HashMap<>();
 
-    private FixSession session = FixSession.of("venue", "4.4", "V");
+    private FixSession session = FixSession.of("venue", "4.4", "V").withReports(null, true);
 
     private static Instrument defined(
             String name, Kind kind, String underlying, long strike, String expiry, String currency) {
@@ -228,7 +228,8 @@ class ReportReaderTest {
 
     @Test
     void aSessionMayNameItsOwnTagsAccountAndZone() {
-        session = new FixSession("venue", "4.4", "V", "S", "HOUSE", 48, 9001, "America/New_York", null);
+        session = new FixSession("venue", "4.4", "V", "S", "HOUSE", 48, 9001, "America/New_York", null)
+                .withReports(null, true);
         ExecutionId id = new ExecutionId("venue", LocalDate.of(2026, 3, 2), "X", "HOUSE", Side.BUY);
         assertThat(booked("1=|48=ACME 50 C|202=50|453=1|448=BRKR|452=1|9001=hedge"))
                 .isEqualTo(new Execution(id, "hedge", "ACME 50 C", 10, 99 * ONE / 2, TIME_NS));
@@ -394,9 +395,7 @@ class ReportReaderTest {
                         false,
                         false,
                         TIME_NS,
-                        0,
-                        false,
-                        true),
+                        false),
                 null,
                 false);
         Random random = new Random(1);
@@ -606,6 +605,25 @@ class ReportReaderTest {
                 .singleElement()
                 .extracting(Extras::flaw)
                 .isEqualTo("");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            167=OPT|200=202703|201=1|202=50;             ''
+            55=IBM|167=OPT|200=202703|201=1|202=50;      ''
+            55=ES|167=OPT|200=202703|201=1|202=5000;     ''
+            167=OPT|200=202703|205=19|201=1|202=50;      ACME-MAR-C50
+            167=OPT|200=202703w1|201=1|202=50;           ACME-WK1-C50
+            55=ACME-MAR-C50|200=202703|201=1|202=50;     ACME-MAR-C50
+            55=OZN|167=OPT|200=202702|201=1|202=110;     OZNG7 C110
+            """)
+    void aMonthAloneNamesNoOptionThatMayBeAWeeklyOneUnlessTheSessionSaysSo(String fields, String name) {
+        session = session.withReports(null, null);
+        if (name.isEmpty()) {
+            assertThat(translate(fields).refusal()).contains("monthly_options = true");
+        } else {
+            assertThat(booked(fields).instrument()).isEqualTo(name);
+        }
     }
 
     @Test

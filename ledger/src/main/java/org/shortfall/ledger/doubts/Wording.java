@@ -45,6 +45,17 @@ public enum Wording {
     CORRECTIONS("the corrections of %s"),
     SENT_BY_TWO_COPIES(
             "two copies sent them (one at %s), so an earlier one may stand: check the trade's figures and charges with the venue, and dismiss this"),
+    IN_NO_ORDER(
+            "they differ, and neither a reference nor a time of their own shows which is the last (see %s): check the trade's figures and charges with the venue, and dismiss this"),
+    CHARGES_OF_SUMMARIES("the charges of summaries of source %s (%s)"),
+    MAY_BE_CHARGED_TWICE(
+            "no fill has the OrderID of a charged summary, so the charges of other fills may be those of its legs"),
+    CHARGED_ON_ANOTHER_DATE("its fills were charged earlier, and this total may include that"),
+    BUSTED("the bust of %s"),
+    LEG_BUSTED("the fill may be part of a spread or an order whose total charges are still booked"),
+    LEGS("the legs of %s"),
+    LEGS_NOT_AMENDED("the summary is busted or corrected, and its legs are not"),
+    ROW_OF_A_SUMMARY("it has the ExecID of a spread's summary, whose legs are booked under their own"),
     UNDER_OTHER_SOURCE("source %s has the same ExecID and figures"),
     OTHERWISE_PADDED("execution %s has the same ExecID but for leading zeros"),
     OF_CLOSED_SOURCE("%s, whose source is closed"),

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Bookings;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Reports;
-import org.shortfall.ledger.backoffice.bookings.SendingOrder;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.Definitions;
 import org.shortfall.ledger.backoffice.definitions.LatestTerms;
@@ -198,20 +197,35 @@ public final class RecordsApplier {
     /** Takes a row of executions to which some rule beyond booking may apply. Its order may be empty. */
     public Verdict take(Execution execution, String order) {
         ExecutionId id = execution.id();
-        if (!order.isEmpty() && reports.has(OrderFill.fromSummaries(id, order))) {
+        boolean namesOrders = !state.versions.has(RuleChange.DECLARED_SPREADS);
+        if (!order.isEmpty()
+                && reports.mayBeBookedFromSummaries(execution.timeNs())
+                && reports.has(OrderFill.fromSummaries(id, order))
+                && (namesOrders || !reports.has(id))) {
             return Verdict.refused(OrderFill.BOOKED_FROM_SUMMARIES);
         }
-        Verdict verdict = applyOrRefuse(execution);
+        Verdict verdict = order.isEmpty() || namesOrders ? applyOrRefuse(execution) : applyOfDropCopy(execution);
         follow(execution, verdict);
-        if (verdict.outcome() == Outcome.SAVED && !order.isEmpty()) {
+        if (order.isEmpty() || !namesOrders) {
+            return verdict;
+        }
+        if (verdict.outcome() == Outcome.SAVED) {
             reports.leaveTrace(execution, order);
         }
-        ExecutionId firstFill = order.isEmpty() ? id : OrderFill.firstFill(id, order, id.side());
+        ExecutionId firstFill = OrderFill.firstFill(id, order, id.side());
         if (verdict.holds() && !firstFill.equals(id) && !reports.has(firstFill)) {
             ExecutionAlias alias = new ExecutionAlias(firstFill, id.execId());
             follow(alias, applyOrRefuse(alias));
         }
         return verdict;
+    }
+
+    private Verdict applyOfDropCopy(Execution execution) {
+        try {
+            return state.ownership.owns(execution.account()) ? reports.execution(execution, true) : Ownership.MOVED;
+        } catch (InvalidInputException e) {
+            return Verdict.refused(String.valueOf(e.getMessage()));
+        }
     }
 
     private void conclude(int i, Input input, Verdict verdict, Verdicts verdicts) {
@@ -324,7 +338,7 @@ public final class RecordsApplier {
                 case PriceConfirmation confirmation -> state.prices.confirmations.take(confirmation);
                 case PriceRelease release -> actions.release(release);
                 case Fill fill -> fill(fill);
-                case Execution execution -> reports.execution(execution);
+                case Execution execution -> reports.execution(execution, false);
                 case OrderFill fill -> take(fill.execution(), fill.order());
                 case Amendment amendment -> reports.amendment(amendment);
                 case OpeningPosition opening -> state.openings.take(opening);
@@ -345,7 +359,7 @@ public final class RecordsApplier {
                 case UnbookedReport report -> unbooked.report(report);
                 case UnbookedAmendment amendment -> unbooked.report(amendment);
                 case ReportDetails details -> reports.details(details);
-                case CorrectionSent sent -> new SendingOrder(state).take(sent);
+                case CorrectionSent sent -> reports.correctionSent(sent);
                 case FillTrace trace -> reports.trace(trace);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> state.statements.dismiss(dismissal, unbooked::dismiss);

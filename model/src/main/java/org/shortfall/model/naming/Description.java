@@ -63,6 +63,13 @@ public record Description(
         return identifyAsNamed(directory);
     }
 
+    /** The same, from a sender that means an option's standard expiry by a month alone. */
+    public Description withMonthlyOptions() {
+        return maturity == null
+                ? this
+                : new Description(name, root, kinds, new Maturity(maturity.month(), maturity.date(), true), strike);
+    }
+
     private String identifyAsNamed(Directory directory) {
         if (strike != 0 || OPTIONS.containsAll(kinds)) {
             return new OptionSearch(new Description(name, root, both(kinds, OPTIONS), maturity, strike), directory)

@@ -12,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param month the contract's month, which for many commodities is after the one in which it expires. Null if only a date is stated
  * @param date the day of expiry, if that is stated
+ * @param isMonthly the sender is known to mean an option's standard expiry by a month alone, and never a weekly one
  */
-public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date) {
+public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date, boolean isMonthly) {
     private static final int STANDARD_WEEK = 3;
+
+    public Maturity(@Nullable YearMonth month, @Nullable LocalDate date) {
+        this(month, date, false);
+    }
 
     public static Maturity on(LocalDate date) {
         return new Maturity(null, date);
@@ -34,7 +39,7 @@ public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date) {
         return month != null ? month : YearMonth.from(Objects.requireNonNull(date));
     }
 
-    /** An option that is known by its month alone is the standard one, of the third Friday. */
+    /** The stated day, or else the month's standard one: its third Friday. */
     LocalDate optionExpiry() {
         return date != null
                 ? date

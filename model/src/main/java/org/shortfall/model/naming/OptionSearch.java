@@ -29,7 +29,24 @@ record OptionSearch(Description wanted, Directory directory) {
             throw new InvalidInputException(
                     "the " + wanted + " names no one option: that takes put or call, a strike and a maturity");
         }
-        return byTerms(maturity);
+        return maturity.date() != null || maturity.isMonthly() ? byTerms(maturity) : byMonthInName(maturity);
+    }
+
+    /** Weekly options share a month with the standard one, so a month alone finds only an option on a future, which is named by it. */
+    private String byMonthInName(Maturity maturity) {
+        String matched = match(maturity);
+        Instrument option = matched == null ? null : directory.find(matched);
+        if (option == null || !isNamedByMonth(option)) {
+            throw new InvalidInputException("the " + wanted
+                    + " may be a weekly option: state its day of expiry, or if it is the standard one, give"
+                    + " --monthly-options for a file, or monthly_options = true for a FIX session");
+        }
+        return option.instrument();
+    }
+
+    private boolean isNamedByMonth(Instrument option) {
+        Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
+        return Symbols.isExchangeName(option.instrument()) || (underlying != null && underlying.kind() == Kind.FUTURE);
     }
 
     /** For the terms in an OSI symbol, and the option that answers to it. One with a name of another form has no root. */
@@ -166,8 +183,7 @@ record OptionSearch(Description wanted, Directory directory) {
         if (maturity.date() != null) {
             return maturity.date().equals(option.expiry());
         }
-        Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
-        if (Symbols.isExchangeName(option.instrument()) || (underlying != null && underlying.kind() == Kind.FUTURE)) {
+        if (isNamedByMonth(option)) {
             String ownRoot = Symbols.rootOfOption(option.instrument());
             return Symbols.isOfMonth(option.instrument(), maturity.nearestMonth())
                     && (ownRoot == null || ownRoot.equals(Symbols.rootOf(wanted.root())));

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
 import org.shortfall.ledger.backoffice.statements.StatedTrades;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.names.NameTables;
@@ -17,6 +18,8 @@ import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
@@ -28,6 +31,7 @@ import org.shortfall.model.NumberedId;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.Original;
 
@@ -69,7 +73,14 @@ final class Amendments {
     private final StatedFigures stated;
     private final OtherNames otherNames;
 
+    private final Versions versions;
+    private final SummaryMarkers markers;
+    final CorrectionOrder order;
+
     Amendments(Sections state, Bookings bookings, Repeats repeats, StatedFigures stated) {
+        versions = state.versions;
+        markers = new SummaryMarkers(state, bookings.charges);
+        order = new CorrectionOrder(state.names, state.doubts, state.reports);
         this.stated = stated;
         otherNames = new OtherNames(state);
         this.repeats = repeats;
@@ -181,6 +192,8 @@ final class Amendments {
             case Kept.Link _
             when target instanceof ExecutionId id && otherNames.isOfSummary(id) ->
                 new Unfit(target + " is a spread's summary: name each of its legs");
+            case Kept.Root root
+            when markers.isMarker(root) -> new Unfit(target + " is a spread's summary: name each of its legs");
             case Kept.Root root ->
                 checked(amendment, identities.toSave(bookings.fingerprint(root.original())), root, Rank.ORIGINAL);
             case Kept.Link link ->
@@ -242,6 +255,9 @@ final class Amendments {
         Kept.Root root = found.root;
         Correction correction = correction(amendment, found);
         Trade booked = root.booked();
+        if (booked != null && root.original() instanceof Execution trade) {
+            check(amendment, trade, booked, found, correction);
+        }
         Correction moved = null;
         if (stated.areRead() && amendment instanceof ExecutionCorrection text && correction != null && booked != null) {
             stated.noteInstrument(text, correction.rank, root, booked);
@@ -270,6 +286,30 @@ final class Amendments {
                             identities.toSave(result),
                             root.original().id(),
                             rank));
+        }
+    }
+
+    /** Precedes an amendment of a trade that stands, and flags what its reports leave open. */
+    private void check(
+            Amendment amendment, Execution trade, Trade booked, Found found, @Nullable Correction correction) {
+        if (versions.has(RuleChange.DECLARED_SPREADS)) {
+            bookings.summaryChecks.amended(trade, correction == null);
+        }
+        if (!versions.has(RuleChange.UNORDERED_CORRECTIONS_FLAGGED)) {
+            return;
+        }
+        if (correction == null) {
+            order.busted(trade);
+        } else if (amendment instanceof ExecutionCorrection text) {
+            ReportDetails details = stated.of(text);
+            List<Charge> charges = details == null ? List.of() : details.charges();
+            order.add(
+                    text,
+                    found.rank,
+                    bookings.fingerprint(correction.trade),
+                    charges,
+                    found.root,
+                    bookings.fingerprint(booked));
         }
     }
 

@@ -29,6 +29,7 @@ import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
@@ -57,6 +58,7 @@ public final class Bookings {
     private final OptionSymbols symbols;
     private final DividendPayments payments;
     final TradeCharges charges;
+    final SummaryChecks summaryChecks;
     public final Effects effects;
 
     public Bookings(Sections state, Effects effects) {
@@ -77,7 +79,8 @@ public final class Bookings {
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
         payments = state.payments;
-        charges = new TradeCharges(state, this::book, this::bookLate);
+        summaryChecks = new SummaryChecks(names, state.doubts, state.reports);
+        charges = new TradeCharges(state, summaryChecks, this::book, this::bookLate);
         this.effects = effects;
     }
 
@@ -206,6 +209,8 @@ public final class Bookings {
     void reverse(Trade trade) {
         if (suspense.holdsLike(trade)) {
             suspense.supersede(trade);
+        } else if (isSummary(trade)) {
+            charges.reversed(trade);
         } else {
             int account = names.accounts().id(trade.account());
             int instrument = names.instruments().id(trade);
@@ -297,6 +302,10 @@ public final class Bookings {
 
     private void place(long position, Trade fill, boolean amends) {
         int account = names.accounts().id(fill.account());
+        if (isSummary(fill)) {
+            placeSummary(position, fill, account, amends);
+            return;
+        }
         int instrument = instrumentOf(fill);
         Need need = amends
                 ? needOfAmendment(account, instrument, fill.price(), fill.timeNs())
@@ -316,6 +325,19 @@ public final class Bookings {
             }
         } else {
             suspense.add(position, fill, need);
+        }
+    }
+
+    boolean isSummary(Trade trade) {
+        return OrderSummary.is(trade) && versions.has(RuleChange.DECLARED_SPREADS);
+    }
+
+    /** It books only its charges, and waits for the same account and cut-off as its fills. */
+    private void placeSummary(long position, Trade summary, int account, boolean amends) {
+        if (!accounts.isDefined(account) || (!amends && cutOffs.coversTrade(account, summary.timeNs()))) {
+            suspense.add(position, summary, Need.account(account));
+        } else {
+            charges.booked(summary, amends);
         }
     }
 
@@ -358,8 +380,10 @@ public final class Bookings {
     }
 
     public @Nullable Need needBesidesCutOff(Trade trade) {
-        return needOfAmendment(
-                names.accounts().id(trade.account()), instrumentOf(trade), trade.price(), trade.timeNs());
+        return isSummary(trade)
+                ? null
+                : needOfAmendment(
+                        names.accounts().id(trade.account()), instrumentOf(trade), trade.price(), trade.timeNs());
     }
 
     public @Nullable Need needBesidesCutOff(CashMovement cash) {

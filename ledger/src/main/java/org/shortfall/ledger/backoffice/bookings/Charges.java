@@ -30,7 +30,7 @@ import org.shortfall.model.Trade;
  * A trade's commission, fees and accrued interest. They are in the account's cash for just as long as the trade is
  * booked. Those that stand are the ones of the highest {@link Rank}, so the order of the reports does not matter.
  */
-final class Charges {
+public final class Charges {
     /** @param isPaid they are in the account's cash, and each names its currency */
     record Standing(List<Charge> charges, Rank rank, boolean isPaid) {}
 
@@ -69,11 +69,11 @@ final class Charges {
     }
 
     /** For a correction that is new. The charges that it replaces may be in the account as cash. */
-    void takeOfCorrection(Kept.Root root, Rank rank, List<Charge> stated) {
+    Verdict takeOfCorrection(Kept.Root root, Rank rank, List<Charge> stated) {
         if (isFromBeforeCharges(root) && root.booked() != null) {
             stated.forEach(charge -> doubt((ExecutionId) root.original().id(), charge, Wording.CHARGED_OTHERWISE));
         }
-        take(root, rank, stated);
+        return take(root, rank, stated);
     }
 
     /** Takes what a report of this rank states, and compares the total that it implies with all that stands. */
@@ -199,7 +199,7 @@ final class Charges {
         }
     }
 
-    List<Charge> of(Trade trade) {
+    public List<Charge> of(Trade trade) {
         return standing(trade).charges;
     }
 
@@ -248,7 +248,7 @@ final class Charges {
                         CashMovement.Purpose.FEE));
     }
 
-    void doubt(ExecutionId id, Charge charge, Wording why) {
+    public void doubt(ExecutionId id, Charge charge, Wording why) {
         String amount = charge.amount().stripTrailingZeros().toPlainString();
         state.doubts.raise(
                 state.names.accounts().id(id.account()),

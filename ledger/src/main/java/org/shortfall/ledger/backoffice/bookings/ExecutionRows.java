@@ -16,6 +16,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InputKind;
 import org.shortfall.model.OrderFill;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.ExecutionColumns;
 import org.shortfall.protocol.Postings;
@@ -83,7 +84,7 @@ public final class ExecutionRows implements FillJudge {
         keyOfRow[row] =
                 keys.add(day, source, account, isSell, execIds.array(), execIds.start(row), execIds.length(row));
         keys.expectOtherSources(keyOfRow[row]);
-        if (hasOrder(row)) {
+        if (namesOrder(row)) {
             writeOrderId(LEGS, row);
             keys.add(day, source, account, true, orderId.array(), 0, orderId.size());
             writeOrderId(FIRST_FILL, row);
@@ -112,7 +113,7 @@ public final class ExecutionRows implements FillJudge {
         }
         reports.dropSurplusDate();
         gaps.afterSaved(names.sources().name(rows.sources[row]), rows.accounts[row]);
-        if (hasOrder(row)) {
+        if (namesOrder(row)) {
             reports.leaveTrace(executionOf(row), postings.executions().orders().get(row));
         }
         if (lacksFirstFill(row)) {
@@ -158,6 +159,7 @@ public final class ExecutionRows implements FillJudge {
         boolean choosesAForm = execIds.length(row) >= LEGS.length
                 && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
         return (choosesAForm && otherNames.areKnown())
+                || (hasOrder(row) && !namesOrder(row) && reports.mayBeBookedFromSummaries(timeNs))
                 || state.reports.mayBeDroppedSoon(rows.postings.executions().tradeDay(row))
                 || (otherSources.areCompared() && keys.isUnderOtherSource(keyOfRow[row]))
                 || state.paddings.otherLengths(rows.sources[row], execIds.array(), start, execIds.length(row)) != 0
@@ -183,7 +185,7 @@ public final class ExecutionRows implements FillJudge {
         Texts execIds = rows.postings.executions().execIds();
         return !state.identities.isClosed(rows.sources[row])
                 && !isAwaited(execIds.array(), execIds.start(row), execIds.length(row))
-                && (!hasOrder(row) || isPlainOrder(row));
+                && (!namesOrder(row) || isPlainOrder(row));
     }
 
     private boolean isRepeat(int row) {
@@ -191,6 +193,11 @@ public final class ExecutionRows implements FillJudge {
         return keys.holdsTrade(
                         keyOfRow[row], rows.books[row], rows.instruments[row], quantity, rows.postings.price(row))
                 && !lacksFirstFill(row);
+    }
+
+    /** Before version 6, a row's order has identities of its own. */
+    private boolean namesOrder(int row) {
+        return hasOrder(row) && !state.versions.has(RuleChange.DECLARED_SPREADS);
     }
 
     private boolean hasOrder(int row) {
@@ -205,7 +212,7 @@ public final class ExecutionRows implements FillJudge {
     }
 
     private boolean lacksFirstFill(int row) {
-        return hasOrder(row) && keys.isFree(keyOfRow[row] + FIRST_FILL_KEY);
+        return namesOrder(row) && keys.isFree(keyOfRow[row] + FIRST_FILL_KEY);
     }
 
     /** Whether an amendment or a doubt may be waiting for this ExecID. */

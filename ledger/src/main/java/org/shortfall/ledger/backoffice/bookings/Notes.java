@@ -7,9 +7,8 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.Smile;
 
 /** One kind of fact that few reports have. It is kept beside its report, under a name of its own, and dropped with it. */
-record Notes<T>(KeptReports kept, String prefix, Class<T> type) {
-    @Nullable
-    T of(ExecutionId report) {
+public record Notes<T>(KeptReports kept, String prefix, Class<T> type) {
+    public @Nullable T of(ExecutionId report) {
         return kept.get(report.derived(prefix)) instanceof Kept.Note note && note.bytes().length > 0
                 ? Smile.decode(note.bytes(), type)
                 : null;
@@ -19,7 +18,7 @@ record Notes<T>(KeptReports kept, String prefix, Class<T> type) {
         kept.put(report.derived(prefix), new Kept.Note(new byte[0]));
     }
 
-    void put(ExecutionId report, T fact) {
+    public void put(ExecutionId report, T fact) {
         kept.put(report.derived(prefix), new Kept.Note(Smile.encode(fact)));
     }
 }

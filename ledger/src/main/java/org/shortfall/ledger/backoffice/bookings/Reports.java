@@ -21,15 +21,17 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.legacy.FillTraces;
+import org.shortfall.ledger.legacy.SendingOrder;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
-import org.shortfall.ledger.reports.FillTraces;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Charge;
+import org.shortfall.model.CorrectionSent;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
@@ -41,6 +43,7 @@ import org.shortfall.model.FillTrace;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Report;
@@ -77,7 +80,12 @@ public final class Reports {
     private final FillTraces traces;
     private final Notes<Awaiting> awaiting;
 
+    private final SummaryMarkers markers;
+    private final SendingOrder sendingOrder;
+
     public Reports(Sections state, Bookings bookings) {
+        markers = new SummaryMarkers(state, bookings.charges);
+        sendingOrder = new SendingOrder(state);
         names = state.names;
         progress = state.progress;
         instruments = state.instruments;
@@ -98,6 +106,7 @@ public final class Reports {
         rejectedBefore = new RejectedBefore(state);
         strays = state.strays;
         traces = state.traces;
+        versions.onActivation(RuleChange.DECLARED_SPREADS, traces::clear);
         awaiting = new Notes<>(kept, "unpaired ", Awaiting.class);
         otherSources = new OtherSources(state);
         repeats = new Repeats(state);
@@ -107,12 +116,18 @@ public final class Reports {
         amendments = new Amendments(state, bookings, repeats, stated);
     }
 
-    public Verdict execution(Execution execution) {
+    /** One that came from a drop copy, with its order, may be a leg that has its summary's ExecID. */
+    public Verdict execution(Execution execution, boolean isOfDropCopy) {
         ExecutionId id = execution.id();
         int source = names.sources().intern(id.source());
         intern(execution);
-        Kept before = kept.get(id);
-        List<Kept.Root> elsewhere = before == null ? otherNames.onOtherDates(id, execution.timeNs()) : List.of();
+        Kept found = kept.get(id);
+        Kept before = isOfDropCopy && markers.isMarker(found) ? null : found;
+        List<Kept.Root> elsewhere = before != null
+                ? List.of()
+                : otherNames.onOtherDates(id, execution.timeNs()).stream()
+                        .filter(root -> !(isOfDropCopy && markers.isMarker(root)))
+                        .toList();
         Kept.Root same = elsewhere.stream()
                 .filter(root -> saysTheSame(root.original(), execution)
                         || (root.booked() != null && saysTheSame(root.booked(), execution)))
@@ -147,6 +162,9 @@ public final class Reports {
         rejectedBefore.check(execution);
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         afterNamed(id);
+        if (bookings.isSummary(execution) && !OrderSummary.isTotal(execution)) {
+            markers.mark(execution);
+        }
         if (id.execId().startsWith(OrderFill.LEGS)) {
             doubtIfInBothForms(id);
         }
@@ -222,11 +240,19 @@ public final class Reports {
         if (link != null && kept.get(link.root()) instanceof Kept.Root root) {
             if (!details.charges().isEmpty()) {
                 unbooked.judged(id.derived(Charge.OF), id.account(), Outcome.SAVED);
+                int leg = id.execId().lastIndexOf('/');
+                if (details.isOfSummary() && leg > 0 && versions.has(RuleChange.DECLARED_SPREADS)) {
+                    ExecutionId summary = id.withExecId(id.execId().substring(0, leg));
+                    unbooked.judged(summary.derived(Charge.OF), id.account(), Outcome.SAVED);
+                }
             }
             return bookings.charges.take(root, link.rank(), details);
         }
         String order = details.order();
-        if (details.isOfTrade() && order != null && isBookedFromOtherForm(id, order, details.isOfSummary())) {
+        if (details.isOfTrade()
+                && order != null
+                && !versions.has(RuleChange.DECLARED_SPREADS)
+                && isBookedFromOtherForm(id, order, details.isOfSummary())) {
             awaitTwin(details);
             return Verdict.SAVED;
         }
@@ -261,7 +287,8 @@ public final class Reports {
     }
 
     private List<ReportDetails> awaitingTwin(ExecutionId id) {
-        Awaiting found = versions.has(RuleChange.FEES_WITH_THEIR_FILL) ? awaiting.of(id) : null;
+        boolean pairsLegs = versions.has(RuleChange.FEES_WITH_THEIR_FILL) && !versions.has(RuleChange.DECLARED_SPREADS);
+        Awaiting found = pairsLegs ? awaiting.of(id) : null;
         return found == null ? List.of() : found.details;
     }
 
@@ -269,9 +296,10 @@ public final class Reports {
         details.charges().forEach(charge -> bookings.charges.doubt(details.id(), charge, Wording.CHARGED_ON_NO_TRADE));
     }
 
-    /** A spread's legs are noted as its order's, for their corrections and busts to find. */
+    /** In version 5, a spread's legs are noted as its order's, for their corrections and busts to find. */
     public Verdict trace(FillTrace trace) {
-        for (Execution leg : trace.form() == FillTrace.Form.PLAIN ? List.<Execution>of() : trace.fills()) {
+        boolean notesLegs = trace.form() != FillTrace.Form.PLAIN && !versions.has(RuleChange.DECLARED_SPREADS);
+        for (Execution leg : notesLegs ? trace.fills() : List.<Execution>of()) {
             boolean isSummary = trace.form() == FillTrace.Form.SUMMARY;
             details(new ReportDetails(leg.id(), true, List.of(), false, null, trace.order(), isSummary));
         }
@@ -283,6 +311,18 @@ public final class Reports {
         if (versions.has(RuleChange.FILLS_LEAVE_TRACES)) {
             traces.add(FillTrace.of(fill, order, FillTrace.Form.PLAIN, true));
         }
+    }
+
+    /** Whether the fills of an order must be compared with the form from which an earlier version booked it. */
+    public boolean mayBeBookedFromSummaries(long timeNs) {
+        Versions.Upgrade upgrade = versions.upgrade().orElse(null);
+        return !versions.has(RuleChange.DECLARED_SPREADS) || (upgrade != null && timeNs <= upgrade.timeNs());
+    }
+
+    public Verdict correctionSent(CorrectionSent sent) {
+        return versions.has(RuleChange.UNORDERED_CORRECTIONS_FLAGGED)
+                ? amendments.order.hasNoTime(sent.id())
+                : sendingOrder.take(sent);
     }
 
     public boolean has(ExecutionId id) {

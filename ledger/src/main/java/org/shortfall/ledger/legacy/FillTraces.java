@@ -1,4 +1,4 @@
-package org.shortfall.ledger.reports;
+package org.shortfall.ledger.legacy;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +10,7 @@ import org.shortfall.model.FillTrace;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
-/** Each drop copy's latest reports, so that what ties a spread's forms together outlasts the node that read them. */
+/** Each drop copy's latest reports, by which the nodes of version 5 match a spread's legs to its summary. */
 public final class FillTraces implements Section {
     /** Of a source. A spread's forms are compared within 100 orders, and each order may have several fills. */
     private static final int MOST_WEIGHT = 2000;
@@ -44,6 +44,10 @@ public final class FillTraces implements Section {
             bySource.pollFirstEntry();
         }
         return true;
+    }
+
+    public void clear() {
+        bySource.clear();
     }
 
     private static int weightOf(FillTrace trace) {

@@ -1,18 +1,18 @@
-package org.shortfall.ledger.backoffice.bookings;
+package org.shortfall.ledger.legacy;
 
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.ledger.backoffice.bookings.Notes;
+import org.shortfall.ledger.backoffice.bookings.SummaryLegs;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Limits;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.ReportDetails;
-import org.shortfall.model.Side;
 import org.shortfall.model.Trade;
 
 /** Tells the fills of a spread of which every leg is busted. */
@@ -24,6 +24,8 @@ final class WholeBusts {
     record Place(int reports, long millionths) {
         static final Place FIRST = new Place(0, 0);
     }
+
+    private static final long SAME_TIME_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final KeptReports kept;
 
@@ -80,25 +82,12 @@ final class WholeBusts {
     void removeFrom(List<ExecutionId> busted, Map<String, FirstFill> firsts) {
         for (ExecutionId leg : List.copyOf(busted)) {
             String summary = summaries.of(leg);
-            if (summary != null && legsOf(leg, summary).allMatch(each -> each.booked() == null)) {
+            if (summary != null && new SummaryLegs(kept).of(leg, summary).allMatch(each -> each.booked() == null)) {
                 busted.remove(leg);
             } else if (summary == null && busted.contains(leg)) {
                 root(leg).ifPresent(root -> removeFill(root.original(), busted, firsts));
             }
         }
-    }
-
-    private Stream<Kept.Root> legsOf(ExecutionId leg, String summary) {
-        return Stream.iterate(1, number -> number <= ExecutionId.MOST_LEGS, number -> number + 1)
-                .map(number -> ExecutionId.ofLeg(summary, number))
-                .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
-                .map(name -> Stream.of(Side.values())
-                        .flatMap(side ->
-                                root(new ExecutionId(leg.source(), leg.tradeDate(), name, leg.account(), side))
-                                        .stream())
-                        .toList())
-                .takeWhile(found -> !found.isEmpty())
-                .flatMap(List::stream);
     }
 
     /** With no summary to name them, a fill's legs are those of one time whose sizes and places are in the order's ratio. The time is exact if the order's first legs share theirs. */
@@ -112,7 +101,7 @@ final class WholeBusts {
                         .filter(other -> other.instrument().equals(instrument)
                                 && (isExact
                                         ? other.timeNs() == leg.timeNs()
-                                        : OtherNames.isSameTime(other.timeNs(), leg.timeNs()))
+                                        : Math.abs(other.timeNs() - leg.timeNs()) < SAME_TIME_NS)
                                 && scaled(sizeOf(other), leg, firsts).equals(scaled(sizeOf(leg), other, firsts))
                                 && shareAPlace(other, leg, firsts))
                         .limit(1))

@@ -1,8 +1,9 @@
-package org.shortfall.ledger.backoffice.bookings;
+package org.shortfall.ledger.legacy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.shortfall.ledger.backoffice.bookings.Notes;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -16,7 +17,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
 
-/** Doubts a trade whose different corrections are ranked by the times of sending of more than one copy. It changes no figure. */
+/** In version 5, doubts a trade whose different corrections are ranked by the times of sending of more than one copy. It changes no figure. */
 public final class SendingOrder {
     private static final int MOST_KEPT = 16;
 

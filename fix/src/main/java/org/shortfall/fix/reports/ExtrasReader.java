@@ -1,0 +1,179 @@
+package org.shortfall.fix.reports;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.Side;
+import org.shortfall.model.naming.Denomination;
+
+/**
+ * Reads the {@link Extras} of a report whose {@link Notice} has been read.
+ *
+ * @param legsComeApart the session reports each leg of a spread by itself, as well as the summary
+ */
+record ExtrasReader(Heading heading, Securities securities, boolean legsComeApart) {
+    /** Good till cancelled, and good till a date. */
+    private static final Set<String> OVER_SEVERAL_DAYS = Set.of("1", "6");
+
+    /** @param traded the instrument of the trade that it amends, or empty if that is not known */
+    Extras read(Notice notice, String traded) {
+        Tags report = heading.report();
+        boolean isPossResend = report.message().first(Field.POSS_RESEND).equals("Y");
+        String execId =
+                notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
+        if (heading.event() == Event.BUST) {
+            ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(traded) : null;
+            boolean namesNoKind = busted != null && securities.namesNoKind(report, busted.instrument());
+            return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
+        }
+        Notice.Figures figures = figuresOf(notice);
+        String name = figures == null ? "" : figures.instrument();
+        boolean namesNoKind = notice instanceof Notice.Amended && securities.namesNoKind(report, name);
+        String meant = figures == null ? "" : securities.meantBy(report, name, traded);
+        List<Charge> charges = List.of();
+        String flaw = "";
+        ChargeFields amounts = null;
+        if (ChargeFields.areIn(heading)) {
+            Instrument defined = meant.isEmpty() ? null : securities.definition(meant);
+            boolean mayBeStock = defined == null
+                    && notice instanceof Notice.Traded
+                    && (securities.namesNoKind(report, name)
+                            || report.first(Field.SECURITY_TYPE).equals("CS"));
+            amounts = new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price());
+            try {
+                charges = liesOnNoFill(notice) ? inCurrency(amounts.read(), defined) : amounts.read();
+            } catch (InvalidInputException e) {
+                flaw = "the trade is booked without its charges: " + e.getMessage();
+            }
+        }
+        try {
+            if (amounts != null && flaw.isEmpty()) {
+                amounts.checkImpliedAmounts(charges);
+            }
+            checkUnbookedFields(notice, meant);
+        } catch (InvalidInputException e) {
+            flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
+        }
+        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty()
+                ? Extras.NONE
+                : new Extras(charges, flaw, namesNoKind, null, execId, isPossResend);
+    }
+
+    /** The instrument and the price on which its charges are reckoned. Null for a spread, and if the instrument is not known. */
+    private Notice.@Nullable Figures figuresOf(Notice notice) {
+        return switch (notice) {
+            case Notice.Traded traded ->
+                new Notice.Figures(
+                        traded.execution().instrument(),
+                        Quantity.ZERO,
+                        traded.execution().price());
+            case Notice.Amended amended -> amended.figures();
+            case Notice.OrderTotal total -> {
+                Tags report = heading.report();
+                String name = report.has(Field.LEG_SYMBOL)
+                        ? null
+                        : Heading.ifReadable(() ->
+                                securities.name(report, total.summary().id().tradeDate()));
+                Long price = name == null
+                        ? null
+                        : Heading.ifReadable(() -> securities.price(
+                                report, InstrumentFields.REPORT, Field.AVG_PX, name, heading.currency()));
+                yield name == null ? null : new Notice.Figures(name, Quantity.ZERO, requireNonNullElse(price, 0L));
+            }
+            case Notice.Spread _, Notice.SpreadAmended _ -> null;
+        };
+    }
+
+    private boolean liesOnNoFill(Notice notice) {
+        return notice instanceof Notice.OrderTotal
+                || (legsComeApart && (notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended));
+    }
+
+    /** An {@link OrderSummary} has no instrument from which the shard could take a charge's currency. */
+    private List<Charge> inCurrency(List<Charge> charges, @Nullable Instrument defined) {
+        String own = charges.stream().noneMatch(charge -> charge.currency().isEmpty())
+                ? ""
+                : defined != null ? defined.currency() : currencyOfSpread();
+        return charges.stream()
+                .map(charge -> charge.currency().isEmpty() ? new Charge(charge.kind(), own, charge.amount()) : charge)
+                .toList();
+    }
+
+    private String currencyOfSpread() {
+        if (!heading.currency().isEmpty()) {
+            return Denomination.of(heading.currency()).currency();
+        }
+        Tags report = heading.report();
+        LocalDate date = heading.id(Side.BUY).tradeDate();
+        List<String> currencies = (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
+                .stream()
+                        .flatMap(leg -> Stream.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date))))
+                        .flatMap(name -> Stream.ofNullable(securities.definition(name)))
+                        .map(Instrument::currency)
+                        .distinct()
+                        .toList();
+        if (currencies.size() != 1) {
+            throw new InvalidInputException(
+                    Field.CURRENCY + " is missing, and no defined instrument gives their currency");
+        }
+        return currencies.getFirst();
+    }
+
+    private void checkUnbookedFields(Notice notice, String meant) {
+        UnbookedFields.checkAmounts(heading);
+        List<Execution> legs = switch (notice) {
+            case Notice.Spread spread when !legsComeApart -> spread.legs();
+            case Notice.SpreadAmended amended when !legsComeApart -> amended.legs();
+            default -> List.of();
+        };
+        if (!legs.isEmpty()) {
+            new Legs(heading, securities).checkUnbookedFields(legs);
+        } else if (meant.isEmpty()) {
+            UnbookedFields.checkSettlement(heading, heading.currency());
+        } else {
+            new UnbookedFields(heading, heading.report(), meant, securities).check(InstrumentFields.REPORT);
+        }
+        if (notice instanceof Notice.OrderTotal && mayHaveEarlierFills(heading.report())) {
+            throw new InvalidInputException("its charges may include those of the order's fills on earlier days, as "
+                    + Field.DAY_CUM_QTY + " does not show that all were today");
+        }
+    }
+
+    private static boolean mayHaveEarlierFills(Tags report) {
+        return (report.has(Field.DAY_CUM_QTY) && report.has(Field.CUM_QTY))
+                ? report.number(Field.DAY_CUM_QTY).compareTo(report.number(Field.CUM_QTY)) != 0
+                : OVER_SEVERAL_DAYS.contains(report.text(Field.TIME_IN_FORCE));
+    }
+
+    /** A bust needs no figures, so what can't be read of them is passed over. Null if nothing is left. */
+    private ReportDetails.@Nullable Busted busted(String traded) {
+        Tags report = heading.report();
+        String name = requireNonNullElse(
+                Heading.ifReadable(() -> securities.name(report, heading.id().tradeDate())), "");
+        // A name that is not defined may be the venue's code for the product.
+        String known = securities.definition(name) == null && securities.namesNoKind(report, name) ? "" : name;
+        Quantity size = Heading.ifReadable(
+                () -> Quantity.of("", report.number(Field.LAST_QTY)).abs());
+        String meant = securities.meantBy(report, known, traded);
+        Long price = meant.isEmpty()
+                ? null
+                : Heading.ifReadable(
+                        () -> securities.price(report, InstrumentFields.REPORT, meant, heading.currency()));
+        return meant.isEmpty() && size == null
+                ? null
+                : new ReportDetails.Busted(
+                        meant.equals(known) ? known : "",
+                        requireNonNullElse(size, Quantity.ZERO),
+                        requireNonNullElse(price, 0L));
+    }
+}

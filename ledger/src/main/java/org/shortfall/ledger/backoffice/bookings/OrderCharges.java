@@ -1,0 +1,230 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.ledger.reports.Rank;
+import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.OrderSummary;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.Side;
+
+/**
+ * An order's charges may be stated on its fills, on the summaries of its spreads, and as one total. Each form restates the others,
+ * so the commission, the fees and the interest are each booked from the form that first states some. Only the OrderID ties the
+ * forms together. What that can't settle is left to {@link SummaryChecks}.
+ */
+final class OrderCharges {
+    /** The stored state holds these names. */
+    enum Form {
+        FILLS,
+        SUMMARIES,
+        TOTAL
+    }
+
+    /** What is booked of one {@linkplain Charge#sort sort}. */
+    record Booked(Form form, BigDecimal sum) {}
+
+    /**
+     * @param hasFills a fill has been reported with this order, which is known only of marked legs and of charged fills
+     * @param chargedSummaries how many {@link OrderSummary}s have charges that are booked
+     */
+    record Order(SortedMap<String, Booked> bySort, boolean hasFills, int chargedSummaries) {
+        static final Order NONE = new Order(Collections.emptySortedMap(), false, 0);
+
+        boolean has(Form form) {
+            return bySort.values().stream().anyMatch(booked -> booked.form == form);
+        }
+
+        int charged() {
+            return Integer.signum(chargedSummaries);
+        }
+
+        int chargedWithNoLegs() {
+            return hasFills || !has(Form.SUMMARIES) ? 0 : charged();
+        }
+    }
+
+    private final KeptReports kept;
+    private final Charges own;
+    private final Charges ofSummaries;
+    private final SummaryChecks checks;
+    private final BiPredicate<ExecutionId, String> wasChargedBeforeUpgrade;
+    private final RestatedCharges restated;
+    private final Notes<Order> orders;
+    private final Notes<String> orderOfTrade;
+
+    OrderCharges(
+            KeptReports kept,
+            Charges own,
+            Charges ofSummaries,
+            SummaryChecks checks,
+            BiPredicate<ExecutionId, String> wasChargedBeforeUpgrade) {
+        this.kept = kept;
+        this.own = own;
+        this.ofSummaries = ofSummaries;
+        this.checks = checks;
+        this.wasChargedBeforeUpgrade = wasChargedBeforeUpgrade;
+        restated = new RestatedCharges(kept, own);
+        orders = new Notes<>(kept, "charges in ", Order.class);
+        orderOfTrade = new Notes<>(kept, "order named by ", String.class);
+    }
+
+    /** Gives {@code book} those of the report's charges that no other form of the trade's order has booked. */
+    Verdict take(Kept.Root root, Rank rank, ReportDetails details, Function<List<Charge>, Verdict> book) {
+        Execution trade = (Execution) root.original();
+        Form form = !details.isOfSummary() ? Form.FILLS : OrderSummary.isTotal(trade) ? Form.TOTAL : Form.SUMMARIES;
+        if (form == Form.FILLS && chargeSomething(details.charges())) {
+            checks.fillCharged(trade.id());
+        }
+        String name = orderOf(trade.id(), details.order());
+        if (name == null) {
+            return book.apply(details.charges());
+        }
+        Order before = order(trade.id(), name);
+        if (form != Form.FILLS && before.bySort.isEmpty() && wasChargedEarlier(trade.id(), name, form)) {
+            checks.doubtOrder(trade.id(), name, Wording.CHARGED_ON_ANOTHER_DATE);
+        }
+        Map<Boolean, List<Charge>> byIsOthers = details.charges().stream()
+                .collect(Collectors.partitioningBy(charge -> before.bySort.containsKey(charge.sort())
+                        && requireNonNull(before.bySort.get(charge.sort())).form != form));
+        List<Charge> others = byIsOthers.getOrDefault(true, List.of());
+        List<Charge> toBook = new ArrayList<>(byIsOthers.getOrDefault(false, List.of()));
+        if (form == Form.TOTAL || !others.isEmpty()) {
+            // NetMoney can't be compared with only a part of the charges.
+            toBook.removeIf(charge -> charge.kind().equals(Charge.TOTAL));
+        }
+        if (!others.isEmpty()) {
+            restated.passOver(trade.id(), others, rank.depth() > 0);
+        }
+        Charges charges = form == Form.FILLS ? own : ofSummaries;
+        List<Charge> replaced = charges.of(trade);
+        Verdict verdict = book.apply(toBook);
+        Order after = changed(before, trade, form, replaced, charges.of(trade));
+        save(trade.id(), name, before, after);
+        if (form == Form.TOTAL) {
+            compareTotal(trade.id(), details.charges(), after);
+        }
+        return verdict;
+    }
+
+    /** Follows the first bust of a trade, whose charges have been given back. */
+    void busted(Execution trade) {
+        String name = orderOfTrade.of(trade.id());
+        if (name != null) {
+            Order before = order(trade.id(), name);
+            Order after =
+                    OrderSummary.is(trade) ? before : changed(before, trade, Form.FILLS, own.of(trade), List.of());
+            save(trade.id(), name, before, changed(after, trade, Form.SUMMARIES, ofSummaries.of(trade), List.of()));
+        }
+        int end = trade.id().execId().lastIndexOf('/');
+        if (end > 0 && !OrderSummary.is(trade)) {
+            ExecutionId summary = trade.id().withExecId(trade.id().execId().substring(0, end));
+            List<Kept.Root> legs =
+                    new SummaryLegs(kept).of(summary, summary.execId()).toList();
+            if (!legs.isEmpty()
+                    && chargeSomething(ofSummaries.of(legs.getFirst().original()))) {
+                checks.legOfSummaryBusted(summary, trade.id(), legs.stream().allMatch(leg -> leg.booked() == null));
+            }
+        }
+    }
+
+    /** A trade's order is the first that was named for it. */
+    private @Nullable String orderOf(ExecutionId trade, @Nullable String named) {
+        String known = orderOfTrade.of(trade);
+        if (known == null && named != null) {
+            orderOfTrade.put(trade, named);
+        }
+        return known == null ? named : known;
+    }
+
+    /** An order's total may be dated a day after its fills. */
+    private boolean wasChargedEarlier(ExecutionId report, String name, Form form) {
+        return wasChargedBeforeUpgrade.test(report, name)
+                || (form == Form.TOTAL
+                        && LongStream.of(kept.days())
+                                .mapToObj(day -> order(report.onDay(day), name))
+                                .anyMatch(order -> order.has(Form.FILLS) || order.has(Form.SUMMARIES)));
+    }
+
+    /** A total adds nothing to what the fills were charged, so it must agree with that. */
+    private void compareTotal(ExecutionId total, List<Charge> stated, Order order) {
+        Map<String, BigDecimal> sums = new TreeMap<>();
+        stated.forEach(charge -> sums.merge(charge.sort(), charge.amount(), BigDecimal::add));
+        sums.forEach((sort, sum) -> {
+            BigDecimal booked = order.bySort.entrySet().stream()
+                    .filter(each -> sort.equals(Charge.TOTAL) || sort.equals(each.getKey()))
+                    .map(each -> each.getValue().sum)
+                    .reduce(BigDecimal.ZERO, BigDecimal::add);
+            if (booked.subtract(sum).abs().compareTo(Charge.ROUNDING) > 0) {
+                own.doubt(total, new Charge(sort, "", sum), Wording.CHARGED_OTHERWISE);
+            }
+        });
+    }
+
+    /** A charge of nothing chooses no form. */
+    private static Order changed(
+            Order order, Execution trade, Form form, List<Charge> replaced, List<Charge> standing) {
+        SortedMap<String, Booked> bySort = new TreeMap<>(order.bySort);
+        BiConsumer<Charge, BigDecimal> add = (charge, amount) -> {
+            if (amount.signum() != 0) {
+                bySort.merge(
+                        charge.sort(),
+                        new Booked(form, amount),
+                        (known, _) -> new Booked(known.form, known.sum.add(amount)));
+            }
+        };
+        replaced.forEach(charge -> add.accept(charge, charge.amount().negate()));
+        standing.forEach(charge -> add.accept(charge, charge.amount()));
+        int more = Boolean.compare(chargeSomething(standing), chargeSomething(replaced));
+        return OrderSummary.is(trade)
+                ? new Order(bySort, order.hasFills, order.chargedSummaries + more)
+                : new Order(bySort, true, order.chargedSummaries);
+    }
+
+    private static boolean chargeSomething(List<Charge> charges) {
+        return charges.stream()
+                .anyMatch(charge ->
+                        charge.amount().signum() != 0 && !charge.kind().equals(Charge.TOTAL));
+    }
+
+    private Order order(ExecutionId report, String name) {
+        return requireNonNullElse(orders.of(idOf(report, name)), Order.NONE);
+    }
+
+    private void save(ExecutionId report, String name, Order before, Order after) {
+        if (!after.equals(before)) {
+            orders.put(idOf(report, name), after);
+            checks.ordersCharged(
+                    report, after.charged() - before.charged(), after.chargedWithNoLegs() - before.chargedWithNoLegs());
+        }
+    }
+
+    private static ExecutionId idOf(ExecutionId report, String order) {
+        return report.withExecId("order " + order).onSide(Side.BUY);
+    }
+
+    /** Whether a drop copy has reported this trade as a leg, or with charges. */
+    boolean hasOrder(ExecutionId trade) {
+        return orderOfTrade.of(trade) != null;
+    }
+}

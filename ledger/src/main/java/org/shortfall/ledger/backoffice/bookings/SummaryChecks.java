@@ -1,0 +1,150 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.shortfall.ledger.backoffice.flags.Doubts;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.OrderSummary;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Side;
+
+/**
+ * No report says which fills an {@link OrderSummary} covers, so no figure may depend on that. This flags an account where one could,
+ * from what the account has had of one source on one trade date. It changes no figure.
+ */
+final class SummaryChecks {
+    /** A spread has at least this many legs. */
+    private static final int LEAST_LEGS = 2;
+
+    private static final int MOST_UNANSWERED = 64;
+
+    /** A bust or correction of a fill, or of a summary, for which none has come in the other form with the same trade time. */
+    record Unanswered(ExecutionId trade, long timeNs, boolean isBust, boolean isOfSummary) {
+        boolean answers(Unanswered other) {
+            return isBust == other.isBust
+                    && isOfSummary != other.isOfSummary
+                    && OtherNames.isSameTime(timeNs, other.timeNs);
+        }
+    }
+
+    /**
+     * @param chargedOrders how many have a summary or a total whose charges are booked
+     * @param withNoLegs how many of those are spreads with no fill that is known to be theirs
+     */
+    record Day(int chargedOrders, int withNoLegs, boolean hasChargedFills, List<Unanswered> unanswered) {
+        static final Day NONE = new Day(0, 0, false, List.of());
+    }
+
+    private record Flag(Phrase input, Wording why) {}
+
+    private final NameTables names;
+    private final Doubts doubts;
+    private final Notes<Day> days;
+
+    SummaryChecks(NameTables names, Doubts doubts, KeptReports kept) {
+        this.names = names;
+        this.doubts = doubts;
+        days = new Notes<>(kept, "checks of ", Day.class);
+    }
+
+    void fillCharged(ExecutionId fill) {
+        change(fill, day -> new Day(day.chargedOrders, day.withNoLegs, true, day.unanswered));
+    }
+
+    /** Adds to the counts of {@link Day}. */
+    void ordersCharged(ExecutionId report, int charged, int withNoLegs) {
+        if (charged != 0 || withNoLegs != 0) {
+            change(
+                    report,
+                    day -> new Day(
+                            day.chargedOrders + charged,
+                            day.withNoLegs + withNoLegs,
+                            day.hasChargedFills,
+                            day.unanswered));
+        }
+    }
+
+    /** Follows each correction of a trade that stands, and its first bust. */
+    void amended(Execution trade, boolean isBust) {
+        Unanswered next = new Unanswered(trade.id(), trade.timeNs(), isBust, OrderSummary.is(trade));
+        change(trade.id(), day -> {
+            List<Unanswered> all = new ArrayList<>(day.unanswered);
+            for (int count = isBust && next.isOfSummary ? LEAST_LEGS : 1; count > 0; count--) {
+                all.stream().filter(next::answers).findFirst().ifPresentOrElse(all::remove, () -> all.add(next));
+            }
+            return new Day(day.chargedOrders, day.withNoLegs, day.hasChargedFills, all);
+        });
+    }
+
+    /** No report gives one leg's share of a summary's charges, so they are in doubt while only some of its legs are busted. */
+    void legOfSummaryBusted(ExecutionId summary, ExecutionId leg, boolean areAllBusted) {
+        Phrase input = Phrase.of(
+                Wording.CHARGES, Phrase.ofExecution(summary.source(), summary.execId(), null, summary.tradeDate()));
+        doubts.end(accountOf(leg), Reason.Cause.REJECTED_REPORT, input);
+        if (!areAllBusted) {
+            doubts.raise(accountOf(leg), reason(input).withDetail(Wording.PARTLY_BUSTED, leg.execId()));
+        }
+    }
+
+    void doubtOrder(ExecutionId report, String order, Wording why) {
+        Phrase input = Phrase.of(Wording.CHARGES_OF_ORDER, order, report.source(), report.tradeDate());
+        doubts.raise(accountOf(report), reason(input).withDetail(why));
+    }
+
+    private void change(ExecutionId report, UnaryOperator<Day> change) {
+        ExecutionId id = report.withExecId("summaries").onSide(Side.BUY);
+        Day before = requireNonNullElse(days.of(id), Day.NONE);
+        Day after = change.apply(before);
+        if (after.equals(before)) {
+            return;
+        }
+        Set<Flag> raised = flags(id, before);
+        Set<Flag> due = flags(id, after);
+        raised.stream()
+                .filter(flag -> !due.contains(flag))
+                .forEach(flag -> doubts.end(accountOf(id), Reason.Cause.REJECTED_REPORT, flag.input));
+        due.stream()
+                .filter(flag -> !raised.contains(flag))
+                .forEach(flag -> doubts.raise(accountOf(id), reason(flag.input).withDetail(flag.why)));
+        // The flag of one that is left out stays until it is dismissed.
+        List<Unanswered> all = after.unanswered;
+        List<Unanswered> latest = all.subList(Math.max(0, all.size() - MOST_UNANSWERED), all.size());
+        days.put(id, new Day(after.chargedOrders, after.withNoLegs, after.hasChargedFills, latest));
+    }
+
+    private static Set<Flag> flags(ExecutionId id, Day day) {
+        Set<Flag> flags = new LinkedHashSet<>();
+        if (day.withNoLegs > 0 && day.hasChargedFills) {
+            flags.add(new Flag(
+                    Phrase.of(Wording.CHARGES_OF_SUMMARIES, id.source(), id.tradeDate()),
+                    Wording.MAY_BE_CHARGED_TWICE));
+        }
+        for (Unanswered each : day.unanswered) {
+            if (each.isOfSummary) {
+                flags.add(new Flag(Phrase.of(Wording.LEGS, each.trade), Wording.LEGS_NOT_AMENDED));
+            } else if (each.isBust && day.chargedOrders > 0) {
+                flags.add(new Flag(Phrase.of(Wording.BUSTED, each.trade), Wording.LEG_BUSTED));
+            }
+        }
+        return flags;
+    }
+
+    private static StoredReason reason(Phrase input) {
+        return StoredReason.of(Reason.Cause.REJECTED_REPORT).withInput(input);
+    }
+
+    private int accountOf(ExecutionId report) {
+        return names.accounts().id(report.account());
+    }
+}
