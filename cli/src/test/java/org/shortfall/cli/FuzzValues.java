@@ -100,6 +100,7 @@ final class FuzzValues {
             case "down5", "down4", "down3", "down2", "down1", "up1", "up2", "up3", "up4", "up5" ->
                 odd ? any(ODD_PRICES) : "" + random.nextInt(-9, 10);
             case "trade_date" -> odd ? oddDate() : day(-random.nextInt(3));
+            case "pay_date" -> odd ? oddDate() : day(random.nextInt(3));
             case "expiry" -> odd ? oddDate() : day(any(rolls ? List.of(30, 400) : List.of(-1, 0, 1, 30, 400)));
             case "time", "good_until", "expires_at", "fill_time", "effective", "ex_time", "as_of", "stated_at" ->
                 time(odd);

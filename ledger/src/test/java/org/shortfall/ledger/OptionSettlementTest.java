@@ -106,7 +106,7 @@ class OptionSettlementTest {
         "index, 90, 0, , SAVED"
     })
     void aPriceMustFollowExactlyFromTheFixing(String kind, String mark, String price, String fixing, Outcome outcome) {
-        Desk desk = desk(kind, mark, "");
+        Desk desk = desk(kind, mark, " settles=pm");
         Expiry expiry = new Expiry("C", price(price));
 
         assertThat(desk.send(fixing == null ? expiry : expiry.fixedAt(price(fixing))))
