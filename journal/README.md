@@ -28,6 +28,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [setting-aside.md](setting-aside.md): Setting aside a data folder that can't be trusted.
 - [room.md](room.md): Refusing inputs before the heap or the disk is full.
 - [forgetting.md](forgetting.md): Forgetting expired contracts.
+- [stated-at.md](stated-at.md): Letting the latest statement of a term stand.
 
 ## Fills and statements
 

@@ -1,6 +1,8 @@
 # Telling an old file from a true return
 
-Terms carry no date. A desk that edits a rate in its master file, and edits it back, sends the same bytes as one that loads yesterday's file by mistake.
+This is the rule of version 5. From version 6, [rows state their time](stated-at.md).
+
+Terms carried no date. A desk that edits a rate in its master file, and edits it back, sends the same bytes as one that loads yesterday's file by mistake.
 
 | Rule | A true return | An old file | Verdict |
 |---|---|---|---|

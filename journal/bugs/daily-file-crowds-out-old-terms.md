@@ -8,3 +8,4 @@
 - **Dropped:** Knowing a size by its new table alone. A split converts `liquid_quantity`, so an old row may no longer match the note.
 - **Cost:** Two more tables of up to 65,536 keys, in memory and in snapshots of version 5. With 60,000 instruments, past prices and sizes still reach back about a day: `aLargeDailyFileCrowdsOutNoPastSize` is expected to fail.
   The value that a size has at its first move out of proportion counts as having stood with every earlier price, so a return to it can be flagged.
+- **Since version 6:** What was left is fixed, as [the input states the fact](../stated-at.md).

@@ -8,3 +8,4 @@
 - **Cost:** A caller that opens a connection long before it uses it may have to send such a change twice.
 - **Left:** On a connection that has been used before, a held request is just like a new one from a pool. A program that raises a rate on one connection and lowers it on another sends the same bytes at the same times,
   and would get 503 on an ordinary day. `norOnAConnectionFromAPool` is expected to fail.
+- **Since version 6:** What was left is fixed, as [the input states the fact](../stated-at.md).

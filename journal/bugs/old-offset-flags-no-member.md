@@ -7,3 +7,4 @@
 - **Test:** `OldTermsOfOthersTest.anOldTermOfAClassFlagsItsMembersUntilItIsPutRight` and `everyShardFlagsAClassAndAMerger`.
 - **Cost:** `TermsDoubt` has a third field. An old move of an index flags its plain funds too, though only leveraged ones follow it.
 - **Left:** An old row that takes the member which states the group out of its class does not flag the class that it left, as the doubt does not keep which that was. It was not tried. `aClassThatLosesItsGroupToAnOldRowIsFlagged` is expected to fail.
+- **Since version 6:** What was left is fixed, as [the input states the fact](../stated-at.md).

@@ -10,3 +10,4 @@
 - **Since:** The refusal also met [true returns](true-return-refused-as-old.md), and is now a flag. The tests are in `OldTermsTest`.
 - **Left:** An old row that only changes terms is, byte for byte, the row by which a desk goes back when a rise in margin ends. Only a date on every row could tell. `anOldChangeIsNoticedToo` is expected to fail.
 - **Cost:** Loading the master file again no longer undoes a change that was made by hand.
+- **Since version 6:** What was left is fixed, as [the input states the fact](../stated-at.md).

@@ -24,3 +24,4 @@ The first certain sign is the morning's settlement, and once that is loaded the 
 | Let no long cover a short of its day | Charges a vertical spread as a naked short, which puts a solvent client in shortfall |
 
 A file with both whole chains has a strike twice, and is refused. What passes is a file of only the options that are held, whose names hide their series.
+- **Since version 6:** What was left is fixed, as [the input states the fact](../stated-at.md).

@@ -1,11 +1,11 @@
-# Terms, confirmations and refusals from before the upgrade (open)
+# Terms, confirmations and refusals from before the upgrade
 
 - **Found by:** a tester of the operator's tools (a model), in a search of stories cut by an upgrade.
 - **How it shows:** an old `instruments` file brings back terms that were replaced under 0.4.0. Only [the first cut of each rate](upgrade-forgets-replaced-rates.md) is flagged: not a higher rate, another term, or an account's. A row of `confirmations` from then trusts one later misprint. An action that 0.4.0 refused flags nobody until it is sent again.
 - **Cause:** version 5 remembers all three, and version 4's state has no trace of any.
-- **Test:** three of `ResentAfterUpgradeTest` are expected to fail.
+- **Since version 6:** stored terms and confirmations [take the time of the upgrade](../stated-at.md), and a row that changes them states its own. The test is `LatestTermsTest.whatWasStoredBeforeTheUpgradeHasItsTime`.
 
-## Why there is no fix
+## Why version 5 had no fix
 
 A node may start from a snapshot of version 4, and all three must reach one state, so the upgrade can use only what that snapshot has. In each row below, two histories have the same terms, marks, doubts and actions in it, and then the same input.
 

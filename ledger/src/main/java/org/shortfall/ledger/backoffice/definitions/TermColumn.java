@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -53,7 +54,8 @@ public enum TermColumn {
     MAX_QUIET(row -> row.risk().maxQuietDays()),
     GOOD_UNTIL(row -> row.risk().goodUntilNs());
 
-    private static final TermColumn[] ALL = values();
+    private static final List<TermColumn> ALL = List.of(values());
+    private static final Set<TermColumn> OF_INSTRUMENTS = Collections.unmodifiableSet(where(ALL, column -> column.reader != null));
 
     private final @Nullable Function<InstrumentChange, @Nullable Object> reader;
 
@@ -67,12 +69,16 @@ public enum TermColumn {
 
     /** The columns of a file of instruments. */
     static Set<TermColumn> ofInstruments() {
-        return where(Arrays.asList(ALL), column -> column.reader != null);
+        return OF_INSTRUMENTS;
     }
 
     public static Set<TermColumn> where(Collection<TermColumn> columns, Predicate<TermColumn> test) {
         Set<TermColumn> found = EnumSet.noneOf(TermColumn.class);
-        columns.stream().filter(test).forEach(found::add);
+        for (TermColumn column : columns) {
+            if (test.test(column)) {
+                found.add(column);
+            }
+        }
         return found;
     }
 
@@ -81,7 +87,7 @@ public enum TermColumn {
     }
 
     static Set<TermColumn> in(long mask) {
-        return where(Arrays.asList(ALL), column -> (mask & column.bit()) != 0);
+        return where(ALL, column -> (mask & column.bit()) != 0);
     }
 
     static String labels(Set<TermColumn> columns) {
