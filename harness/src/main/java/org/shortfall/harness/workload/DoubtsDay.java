@@ -47,14 +47,14 @@ public final class DoubtsDay {
                         // The journal's time dates a jump, and the confirmation must not seem to come before it.
                         confirmations(nowNs + Schedule.NS_PER_S),
                         ticks(1, nowNs),
-                        unpricedOn(WorkloadInstruments.feedName(0)))
+                        unpricedOn(WorkloadInstruments.feedName(0), nowNs))
                 .flatMap(inputs -> inputs)
                 .toList();
     }
 
     /** The inputs that end them, before the next run. */
     public List<Input> ending(long nowNs) {
-        return Stream.concat(confirmations(nowNs), unpricedOn(Instrument.MANUAL_FEED))
+        return Stream.concat(confirmations(nowNs), unpricedOn(Instrument.MANUAL_FEED, nowNs))
                 .toList();
     }
 
@@ -86,9 +86,10 @@ public final class DoubtsDay {
                 .mapToObj(stock -> new PriceConfirmation(instruments.name(stock), "bench", "a day of doubts", timeNs));
     }
 
-    private static Stream<Input> unpricedOn(String feed) {
+    private static Stream<Input> unpricedOn(String feed, long statedAtNs) {
         return IntStream.range(0, UNPRICED)
-                .mapToObj(number ->
-                        Instrument.stock("UNPRICED" + number, Decimals.ONE).withFeed(feed));
+                .mapToObj(number -> Instrument.stock("UNPRICED" + number, Decimals.ONE)
+                        .withFeed(feed)
+                        .statedAt(statedAtNs));
     }
 }

@@ -1,9 +1,9 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
@@ -55,7 +55,8 @@ public enum TermColumn {
     GOOD_UNTIL(row -> row.risk().goodUntilNs());
 
     private static final List<TermColumn> ALL = List.of(values());
-    private static final Set<TermColumn> OF_INSTRUMENTS = Collections.unmodifiableSet(where(ALL, column -> column.reader != null));
+    private static final Set<TermColumn> OF_INSTRUMENTS =
+            Collections.unmodifiableSet(where(ALL, column -> column.reader != null));
 
     private final @Nullable Function<InstrumentChange, @Nullable Object> reader;
 
