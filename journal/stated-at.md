@@ -31,6 +31,14 @@ The price is that the `load` of release 0.5.0 has a file of one row taken for an
 An id holds one pair of a column mask and a time for each different time. The rows of a file have equal pairs, and a small cache makes them share one array.
 So a file with one `stated_at` costs a reference for each instrument, and one with a time on every row about 40 bytes. A table with a time for each of the 35 columns would take 280.
 
+No fill or mark does any new work. For a file of 60,000 stocks applied to one ledger on a busy machine, a row took this much CPU time:
+
+| Row | Version 5 | Version 6 |
+|---|---|---|
+| A new instrument | 21 to 27 µs | 33 to 36 µs |
+| A repeat | 8 to 12 µs | 21 to 29 µs |
+| A new price and rate | 68 to 69 µs | 32 to 38 µs |
+
 ### Names that are merged
 
 A change of symbol onto a defined stock can be a rename, where the old name's terms are right, or a merger, where the new name's are. Version 5 chose by whether either had
