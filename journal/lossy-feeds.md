@@ -27,6 +27,10 @@ message is sent on an ordinary day. A distrusted copy is treated as a dead one, 
 My first plan trusted a copy again after a clean window of samples. That is wrong: when the whole copy goes silent, the journal holds only this site's
 own ticks, and every window is clean. So the copy must also show later ticks for most of the last 64 instruments that it lost.
 
+The change exposed an older fault. A site that relays a whole feed conflates its stale ticks to the first and the last of each instrument, and a late tick's flag
+ended once the backlog no longer had it. A read that had waited for one of the dropped ticks was then called fresh without it: 16 of 119 simulator seeds showed that,
+against none before. A flag now ends only when the journal has its tick or a later one, and none of those seeds fails.
+
 ### What is left
 
 - Losses that begin while the only whole copy is silent can't be seen until it returns.

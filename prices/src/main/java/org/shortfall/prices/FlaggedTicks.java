@@ -21,6 +21,10 @@ final class FlaggedTicks {
      */
     static final int MOST = 4_096;
 
+    interface Lacking {
+        boolean test(int instrument, long price, long timeNs);
+    }
+
     private static final class Flag {
         final int instrument;
         final long price;
@@ -32,7 +36,6 @@ final class FlaggedTicks {
         volatile long endEpoch = Long.MAX_VALUE;
 
         long endedAtNs;
-        long confirmedInReview;
 
         Flag(int instrument, long price, long timeNs, boolean grewOld, long flaggedAtNs) {
             this.instrument = instrument;
@@ -59,7 +62,6 @@ final class FlaggedTicks {
     private final BitSet withOpenFlag = new BitSet();
     private final IntArrayList newlyFlagged = new IntArrayList();
     private volatile long knownFromEpoch;
-    private long review;
 
     FlaggedTicks(PriceDesk.Output output) {
         this.output = output;
@@ -112,7 +114,6 @@ final class FlaggedTicks {
     OldestLate add(int instrument, long price, long timeNs, boolean grewOld, long nowNs) {
         Invariants.check(open.size() + ended.size() < MOST, "a tick was flagged with no room for it");
         Flag flag = new Flag(instrument, price, timeNs, grewOld, nowNs);
-        flag.confirmedInReview = review;
         open.add(flag);
         byInstrument.merge(
                 instrument,
@@ -132,17 +133,10 @@ final class FlaggedTicks {
         }
     }
 
-    /** Starts a look at every tick that the journal lacks. Each is to be given to {@link #confirm}. */
-    void beginReview() {
-        review++;
-    }
-
-    /** Notes that the journal still lacks this tick, and returns whether it is flagged. */
-    boolean confirm(int instrument, long price, long timeNs) {
+    boolean isFlagged(int instrument, long price, long timeNs) {
         if (withOpenFlag.get(instrument)) {
             for (Flag flag : byInstrument.getOrDefault(instrument, List.of())) {
                 if (flag.timeNs == timeNs && flag.price == price && flag.isOpen()) {
-                    flag.confirmedInReview = review;
                     return true;
                 }
             }
@@ -150,13 +144,16 @@ final class FlaggedTicks {
         return false;
     }
 
-    /** Ends the flags that the review did not confirm, as of this epoch. */
-    void endReview(long epoch, long nowNs) {
+    /**
+     * Ends, as of this epoch, the flags of the ticks that are no longer lacking. The backlog can't tell which those are,
+     * because it conflates old ticks, and a read that came between two of them waits for the one that was dropped.
+     */
+    void review(Lacking lacking, long epoch, long nowNs) {
         Invariants.check(newlyFlagged.isEmpty(), "a flag may end before the workers have heard of it");
         IntArrayList cleared = new IntArrayList();
         for (int left = open.size(); left > 0; left--) {
             Flag flag = open.removeFirst();
-            if (flag.confirmedInReview == review) {
+            if (lacking.test(flag.instrument, flag.price, flag.timeNs)) {
                 open.add(flag);
                 continue;
             }

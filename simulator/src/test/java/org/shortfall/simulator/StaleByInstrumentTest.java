@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.ledger.Inputs;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Input;
@@ -43,9 +45,15 @@ class StaleByInstrumentTest {
     private final Map<Machine, Long> sequences = new HashMap<>();
     private long requests = 100;
 
-    @Test
-    void lateTicksMakeNobodyStaleWhileTheyCanBeJournaledEvenWithAMetroSiteDark() {
-        Scenario.play(s -> {
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, 50);
+    }
+
+    /** In about one seed in seven, the far site conflates a late tick that a read is waiting for. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void lateTicksMakeNobodyStaleWhileTheyCanBeJournaledEvenWithAMetroSiteDark(long seed) {
+        Scenario.play(seed, s -> {
             open(s);
             s.a.losePower();
             s.run(1_000);
