@@ -38,6 +38,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [one-probe.md](one-probe.md): Ruling an ExecID out for every source at once, under a keyed hash.
 - [identity-store.md](identity-store.md): A day of text identities on disk, and why not RocksDB.
 - [fix-reports.md](fix-reports.md): What a FIX report means.
+- [declared-spreads.md](declared-spreads.md): Booking a spread in one declared form, and flagging unordered corrections and unbooked fields.
 - [declared-sessions.md](declared-sessions.md): A FIX session states its hours, accounts, copy and resends, in place of four guesses.
 - [fix-sessions.md](fix-sessions.md): Who keeps a FIX counterparty's sequence numbers.
 - [silent-sessions.md](silent-sessions.md): How the survivors flag a drop copy that died with its site.

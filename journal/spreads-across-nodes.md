@@ -1,5 +1,7 @@
 # What ties a spread's forms together
 
+This describes version 5. [Version 6](declared-spreads.md) replaced the rule.
+
 A node tied a summary to its legs in its memory, and each fix had saved one more piece of that as an alias. Five of eight open faults came from those pieces. Two rules replace them.
 
 1. **All that a node remembers of spreads is made of `FillTrace`s, and the shard keeps those.** After a Logon the node reads each shard's, and takes them in by the same code as a report of its own.

@@ -1,5 +1,7 @@
 # Lone busts in two equal fills of a spread passed for a whole fill
 
+This describes version 5. [Version 6](../declared-spreads.md) replaced the rule.
+
 - **Found by:** A model, as it mended [a related bug](wrong-legs-taken-for-one-fill.md).
 - **How it showed:** With no leg prices, one leg each of two equal fills was busted. One summary's commission was given back whole, or not at all, with no flag.
 - **Cause:** A fill's legs were told by their time and size alone. Those are alike if the fills share an instant, or share a second at a venue that stamps each leg apart.

@@ -1,5 +1,7 @@
 # A second copy brings back an earlier correction (flagged, but for one case)
 
+This describes version 5. [Version 6](../declared-spreads.md) replaced the rule.
+
 - **Found by:** two testers of the FIX connector (models).
 - **How it shows:** A trade of 100 shares is corrected to 200 and then to 900, and the corrections repeat its TransactTime. With two copies of the drop copy, a few milliseconds apart, some accounts hold 200 for good, with no flag and no fault: 22 of 150 in one run with captures that keep their TradeReportID. ExecutionReports do the same. A copy or second sender that lags brings back 200 until its next correction, or for good if its node dies first.
 - **Cause:** Such corrections are ranked by SendingTime and MsgSeqNum, and each copy has its own. A capture that is named by its figures counts as new if it was sent later than its namesake (`Targets.amendment`). One with an id of its own keeps the time of whichever copy saved it first.

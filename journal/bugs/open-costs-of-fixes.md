@@ -6,4 +6,3 @@ Testers of the fixes (models) found these. Each fix stays, as the fault that it 
 |---|---|---|
 | `options/short_row_refuses_order_ids` | A sound file with numeric order ids and one short row is refused | [The check for bare commas](unquoted-separator-shifts-cells.md) takes `100,150.25` for one number |
 | `clients/file_again_raises_withdrawn_claim` | A file with a column of kinds, loaded again, flags accounts whose mistyped row was busted or corrected | [A waiting row's claim](waiting-row-loses-its-value.md) comes ahead of its row, so the shard does not know that the row is a repeat |
-| `fix/leg_in_two_reports_shifts_later_fills` | A bust gives back another fill's commission, and flags the account | [Legs are matched to fills by their order](equal-fills-pass-for-one.md). The figure was wrong before too |

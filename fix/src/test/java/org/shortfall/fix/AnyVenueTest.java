@@ -77,6 +77,16 @@ class AnyVenueTest {
         play(seed, Conduct.RECKLESS);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "After nodes die and connections are cut in quick succession, a Logon is taken for a new sequence",
+            withExceptions = AssertionError.class)
+    void severalLogonsInQuickSuccessionFlagNobody() {
+        try (VenueRun run = new VenueRun(5566, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+            assertThat(run.play()).isEqualTo(4);
+        }
+    }
+
     /** The shards list its connections in different orders. */
     @ParameterizedTest
     @ValueSource(longs = {1348, 1952, 3262, 4200, 4431, 7499, 9515})

@@ -30,8 +30,8 @@ import quickfix.field.ContraBroker;
 import quickfix.field.NoContraBrokers;
 
 class DropCopyTest {
-    private static final FixSession OLD = FixSession.of("old", "4.2", "OLD");
-    private static final FixSession NEW = FixSession.of("new", "4.4", "NEW");
+    private static final FixSession OLD = FixSession.of("old", "4.2", "OLD").withReports("both", null);
+    private static final FixSession NEW = FixSession.of("new", "4.4", "NEW").withReports("both", null);
     private static final FixSession GUARDED = FixSession.of("guarded", "4.4", "GUARDED");
     private static final FixSession REVOKED = FixSession.of("revoked", "4.2", "REVOKED");
 

@@ -59,6 +59,21 @@ class OrderSummaryTest {
     }
 
     @Test
+    void aTotalThatReachesAShardOfVersion5FlagsItsAccount() {
+        Execution total = OrderSummary.ofTotal(LEG, "O", Desk.SECOND);
+        Desk desk = new Desk(
+                Version.V5,
+                Instrument.stock("X", 50 * ONE),
+                new Account("A", Method.RULES, BigDecimal.ZERO),
+                fill(LEG));
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        desk.rig.apply(total, commission(total.id(), true));
+        desk.rig.apply(new Activation(Version.V6));
+        assertThat(desk.rig.margin("A").incomplete()).isTrue();
+        assertThat(desk.equity("A")).isZero();
+    }
+
+    @Test
     void aTotalIsFlaggedIfVersion5HasChargedItsOrder() {
         Desk desk = new Desk(
                 Version.V5,
