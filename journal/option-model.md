@@ -40,6 +40,9 @@ Log, exp and the normal tail are fixed polynomials, from the scalar twin of the 
 |---|---|---|
 | `VectorPricerBench`, ns a vector: best of 200 rounds, in three runs | 486; 492; 484 | 288; 289; 287 |
 | The same, median | 609; 585; 655 | 403; 463; 403 |
+| `RepricingSpeed CRASH false`, untidy, 25 ms epochs: the `ledger` thread's ms in seven seconds, in three alternating runs | 2,061; 2,066; 1,659 | 1,918; 2,025; 1,991 |
+
+The `ledger` thread now looks at each repriced option's style, and at a European option's bound. That cost is lost in the spread of these runs, which is about a fifth.
 Version 5's pricer lost its batched form, so a shard prices about half as fast until its upgrade is complete.
 
 ## Dollar floors

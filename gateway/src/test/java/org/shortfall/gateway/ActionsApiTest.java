@@ -113,7 +113,7 @@ class ActionsApiTest {
     @Test
     void aMisprintFlagsItsHoldersUntilItIsConfirmed() throws Exception {
         holdStock("CRASH", "manual");
-        post("marks", "{'instrument':'CRASH','price':'20'}");
+        post("marks", "{'instrument':'CRASH','price':'20','good_until':'2099-01-01T00:00:00Z'}");
         assertFigures("CRASH", "2000.00", "500.00");
         assertThat(answer("CRASH").get("reasons").findValuesAsText("reason")).containsExactly("suspect_mark");
 

@@ -23,7 +23,8 @@ import org.shortfall.model.Token;
 /** Every reply to a read has a token that covers it, and says so if a shard is behind. */
 class EnvelopeTest {
 
-    private static final String STOCK = "{'instrument':'%s','kind':'stock','price':'100','feed':'%s'}";
+    private static final String STOCK =
+            "{'instrument':'%s','kind':'stock','price':'100','feed':'%s','good_until':'2099-01-01T00:00:00Z'}";
 
     /** A stream has its own order, and the others read no replicated state. */
     private static final Set<String> NO_ENVELOPE = Set.of("/v1/shortfalls/stream", "/v1/status", "/metrics");
@@ -106,7 +107,7 @@ class EnvelopeTest {
             String old = cluster.save("/v1/fills", fills(small, "OAK", -10, "1000", 5))
                     .get("token")
                     .asText();
-            cluster.save("/v1/marks", "[{'instrument':'ELM','price':'200'}]");
+            cluster.save("/v1/marks", "[{'instrument':'ELM','price':'200','good_until':'2099-01-01T00:00:00Z'}]");
 
             JsonNode whole = cluster.read("/v1/doubts?limit=2");
             assertThat(whole.get("tags")).hasSize(2);

@@ -139,7 +139,7 @@ public final class StagedDoubt {
             case FILL_BEFORE_AN_UNDATED_OPENING ->
                 forSubjects(subject ->
                         new Fill(name, subject.shard, subject.account, "", name, 1, PRICE, timeNs - LONG_NS));
-            case MISPRINT, CONFIRMED_JUMP -> List.of(new Tick(name, 10 * PRICE, timeNs - 1));
+            case MISPRINT, CONFIRMED_JUMP -> List.of(new Tick(name, 10 * PRICE, timeNs - 1).goodUntil(Long.MAX_VALUE));
             case MISSED_EXPIRY -> List.of(terms(name, Instrument.MANUAL_FEED).withExpiry(today().minusDays(3)));
             case WRONG_FEED -> List.of(terms(name, TickScript.feedName(TickScript.STEADY_FEED)));
         };
@@ -158,7 +158,7 @@ public final class StagedDoubt {
             case FILL_BEFORE_AN_UNDATED_OPENING ->
                 forSubjects(subject -> CutOff.ofOpening(subject.account, timeNs - LONG_NS - 1));
             case CONFIRMED_JUMP -> List.of(new PriceConfirmation(name, "check", "staged", timeNs + LONG_NS));
-            case MISPRINT -> List.of(new Tick(name, PRICE, timeNs));
+            case MISPRINT -> List.of(new Tick(name, PRICE, timeNs).goodUntil(Long.MAX_VALUE));
             case MISSED_EXPIRY -> List.of(new Expiry(name, PRICE));
             case WRONG_FEED -> List.of(terms(name, Instrument.MANUAL_FEED));
         };
