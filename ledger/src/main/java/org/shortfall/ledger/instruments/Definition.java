@@ -88,6 +88,12 @@ public record Definition(
     /** Resolves names that have all been interned. */
     static Definition of(Instrument given, List<Long> scenarios, Names instruments, Names feeds, Version version) {
         String className = given.risk().riskClass();
+        int riskClass = className == null ? RiskProfile.NO_CLASS : instruments.id(className);
+        return of(given, riskClass, scenarios, instruments, feeds, version);
+    }
+
+    private static Definition of(
+            Instrument given, int riskClass, List<Long> scenarios, Names instruments, Names feeds, Version version) {
         String underlyingName = given.underlying();
         int underlying = underlyingName == null ? Terms.NO_UNDERLYING : instruments.id(underlyingName);
         Terms terms = Terms.of(
@@ -95,7 +101,7 @@ public record Definition(
                 underlying,
                 given.currency().equals(Instrument.BASE_CURRENCY) ? Terms.USD : instruments.id(given.currency()),
                 feeds.id(given.feed()),
-                className == null ? RiskProfile.NO_CLASS : instruments.id(className),
+                riskClass,
                 version);
         return new Definition(
                 terms,
@@ -185,7 +191,12 @@ public record Definition(
         long contractMargin = in.varint();
         int form = in.u8();
         Rates rates = readRates(form & ~(SETTLES_AM | SETTLES_PM | CONTRACT_TERMS), in);
-        RiskTerms risk = (form & LATER_TERMS) == 0 ? null : readRisk(form, in, instruments);
+        // The class keeps its stored id. Its name may have passed to another instrument, which the running replicas
+        // have not followed.
+        int riskClass = (form & LATER_TERMS) == 0 ? RiskProfile.NO_CLASS : (int) in.signed();
+        RiskTerms risk = (form & LATER_TERMS) == 0
+                ? null
+                : readRisk(form, riskClass == RiskProfile.NO_CLASS ? null : instruments.name(riskClass), in);
         Instrument given = new Instrument(
                 instruments.name(id),
                 kind,
@@ -205,7 +216,7 @@ public record Definition(
         for (long count = in.varint(); count > 0; count--) {
             scenarios.add(in.signed());
         }
-        return of(given, scenarios, instruments, feeds, version);
+        return of(given, riskClass, scenarios, instruments, feeds, version);
     }
 
     private static Optional<String> readName(ByteReader in, Names instruments) {
@@ -264,8 +275,7 @@ public record Definition(
                 hasLaterTerms ? in.u8() : 0);
     }
 
-    private static RiskTerms readRisk(int form, ByteReader in, Names instruments) {
-        String riskClass = readName(in, instruments).orElse(null);
+    private static RiskTerms readRisk(int form, @Nullable String riskClass, ByteReader in) {
         String group = in.string();
         RiskTerms risk = new RiskTerms(
                 riskClass,
