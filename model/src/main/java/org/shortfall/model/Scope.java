@@ -31,9 +31,9 @@ public record Scope(List<String> sources, List<String> feeds) {
             throw unnamed(Role.FILLS, "sources");
         } else if (roles.contains(Role.PRICES) && feeds.isEmpty()) {
             throw unnamed(Role.PRICES, "feeds");
-        } else if (!roles.contains(Role.FILLS) && !sources.isEmpty()) {
+        } else if (!roles.contains(Role.FILLS) && !sources.isEmpty() && !sources.contains("*")) {
             throw ignored(Role.FILLS, "sources");
-        } else if (!roles.contains(Role.PRICES) && !feeds.isEmpty()) {
+        } else if (!roles.contains(Role.PRICES) && !feeds.isEmpty() && !namesEveryFeed()) {
             throw ignored(Role.PRICES, "feeds");
         }
     }
