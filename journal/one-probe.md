@@ -58,3 +58,6 @@ took 246 s under 0.5.0, with a build running beside it for part of that time, an
 - An account with several sources can't use the ceilings, so its ids need the filters in memory even if they count upwards. A whole day of them was not tried.
 - An ExecID that other sources really have, for the same account and side, costs a read of each such record. A sender with 256 sources can make each of its rows cost that many reads.
 - The tables of numbered fills have their own hashes, which still have no key.
+- At scale 1, on a disturbed host, a shard then took 277,000 executions a second with cores to spare. The admission window counts bytes, and an execution has about three
+  times a numbered fill's, so the window may be the limit. [A patch](prototypes/window-for-executions.patch) charges executions a third of their bytes. It compiles, and has not been
+  timed or tested. It would also let three times as many bytes queue on a narrow link.
