@@ -41,6 +41,7 @@ after a Logout too. A venue that keeps no messages is checked at once, and no lo
 | 8896 | A bust was lost with no flag. A new sequence repeated the last report word for word under the same number, and passed the check. The reports that came in place of the old heartbeats were tolerated, as a second copy's might be | Such a report makes the node read the whole sequence again |
 | 1952 | A false `reset-`. Each shard had missed one connection, and the Logon went on from the wrong one | A Logon also asks for the last report of every other open connection |
 | 4200, 9515 | The same, but the shard that knew was silent at the Logon | The connection asks that shard again |
+| 22415, 22498, with spreads | The same, from two Logons at two nodes within milliseconds, of which the venue had given one up | Every connection asks the shards once more after its Logon, and accounts for a bare Logon whose number was gap-filled |
 | 4431 | The same, caused by this work: the early bookmark was journaled before the resend that accounted for a dead Logon | The bookmark waits up to half a second for a resend |
 
 Reckless seed 4960 loses fills with no flag, and has no fix. A venue that resends nothing logs out, starts a new sequence without tag 141, queues exactly as many reports as the old
@@ -62,4 +63,4 @@ ran twice each way, on four cores that were also running the venue model. Outsid
 
 - A venue that is absent within its hours, and returns with a reset that discards what it had queued, ends its own gap. A venue that is only late sends the same Logon.
 - A node that is killed while it dials within the hours, or with `hours = "none"`, still leaves a gap.
-- A Logon that is accepted late on a dead connection, and a node that dies at two Logons in a row, can still raise a false loss. `AnyVenueTest` has both as expected failures.
+- A node that dies at two Logons in a row can still raise a false loss. `AnyVenueTest` has the expected failure.

@@ -5,3 +5,5 @@
 - **Cause:** The second had asked the shards before they heard of the first, so it never took that up. The first had no report, so no later connection could prove that it was of the same numbering.
 - **Fix:** None was tried. A connection could ask the shards again once it has caught up.
 - **Test:** `AnyVenueTest.twoLogonsThatKnowNothingOfEachOtherFlagNobody`, which is expected to fail.
+
+**Since fixed:** a connection [asks the shards again](../declared-sessions.md) after its Logon. The test now plays seeds 22415 and 22498, and passes.

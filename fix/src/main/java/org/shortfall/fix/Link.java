@@ -124,21 +124,22 @@ final class Link {
         logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
         reported = status(handshake.serial() + 1, State.LOGGED_ON);
         send(reported);
-        askAgainUnlessWhole(handshake.copies());
+        askAgain(handshake.copies());
     }
 
-    /** A shard that did not answer at the Logon may be the only one that knows of an earlier connection. */
-    private void askAgainUnlessWhole(CopyFinder.Copies answers) {
-        lateAnswers = answers.byShard().stream().allMatch(Optional::isPresent)
-                ? null
-                : parts.reporter.copies(Reporter.SHARD_PATIENCE).thenApply(again -> again.orElse(answers));
+    /** The answers at the Logon may lack a connection that began at the same moment, or that only a silent shard knows. */
+    private void askAgain(CopyFinder.Copies answers) {
+        lateAnswers = parts.reporter.copies(Reporter.SHARD_PATIENCE).thenApply(again -> again.orElse(answers));
     }
 
     private void takeLateAnswers() {
         if (lateAnswers != null && lateAnswers.isDone()) {
             CopyFinder.Copies answers = lateAnswers.join();
             hasCheckedEarlier &= !prior.learnOf(earlierIn.apply(answers));
-            askAgainUnlessWhole(answers);
+            lateAnswers = null;
+            if (answers.byShard().stream().anyMatch(Optional::isEmpty)) {
+                askAgain(answers);
+            }
         }
     }
 

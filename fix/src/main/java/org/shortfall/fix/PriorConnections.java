@@ -69,7 +69,10 @@ final class PriorConnections {
     /** The numbers of their last reports that need not be asked for again. */
     private final Set<Integer> checked = new HashSet<>();
 
-    /** What a shard has told only after the Logon. Nothing but a resent report accounts for these. */
+    /** The missing numbers before the Logon's that were asked for, and had no report. */
+    private final NumberSet skipped = new NumberSet();
+
+    /** What a shard has told only after the Logon. These don't decide where the sequence goes on from. */
     private final List<Earlier> late = new ArrayList<>();
 
     /** Those whose Logon had a number under which a report has come. */
@@ -105,6 +108,8 @@ final class PriorConnections {
 
     /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this sequence. */
     void onNoReports(int first, int to) {
+        skipped.add(first, Math.min(to, logonNumber));
+        takeUpSkippedLogons();
         takeUp(each -> each.isOpening()
                 && first < logonNumber
                 && (each.logonNumber == 0 || (first <= each.logonNumber && each.logonNumber < to)));
@@ -187,14 +192,21 @@ final class PriorConnections {
         takeUp(late, each -> each.bookmark.landmark().equals(report));
     }
 
-    /** Takes a later answer of the shards. Returns whether it has a connection with a report to check. */
+    /** A Logon that the counterparty gave up just before this one may have reached the shards only after they were asked. */
+    private void takeUpSkippedLogons() {
+        takeUp(late, each -> !each.bookmark.landmark().isKnown() && each.bookmark.next() <= each.logonNumber + 1 && skipped.contains(each.logonNumber));
+    }
+
+    /** Takes a later answer of the shards. Returns whether it has any news. */
     boolean learnOf(List<Earlier> known) {
         List<Earlier> news = known.stream()
-                .filter(each -> each.bookmark.landmark().isKnown() && each.bookmark.next() <= logonNumber)
+                .filter(each -> each.bookmark.next() <= logonNumber)
+.filter(each -> each.bookmark.landmark().isKnown() || earlier.stream().noneMatch(old -> old.connection == each.connection))
                 .filter(each -> !earlier.contains(each) && !late.contains(each))
                 .toList();
         late.addAll(news);
         news.stream().filter(each -> continued.contains(each.connection)).forEach(this::addContinued);
+        takeUpSkippedLogons();
         return !news.isEmpty();
     }
 

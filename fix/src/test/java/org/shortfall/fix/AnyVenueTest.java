@@ -87,6 +87,14 @@ class AnyVenueTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {22415, 22498})
+    void twoLogonsThatKnowNothingOfEachOtherFlagNobody(long seed) {
+        try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+            assertThat(run.play()).isEqualTo(4);
+        }
+    }
+
     /** The shards list its connections in different orders. */
     @ParameterizedTest
     @ValueSource(longs = {1348, 1952, 3262, 4200, 4431, 7499, 9515})
