@@ -44,7 +44,7 @@ after a Logout too. A venue that keeps no messages is checked at once, and no lo
 | 22415, 22498, with spreads | The same, from two Logons at two nodes within milliseconds, of which the venue had given one up | Every connection asks the shards once more after its Logon, and accounts for a bare Logon whose number was gap-filled |
 | 4431 | The same, caused by this work: the early bookmark was journaled before the resend that accounted for a dead Logon | The bookmark waits up to half a second for a resend |
 
-Reckless seed 4960 loses fills with no flag, and has no fix. A venue that resends nothing logs out, starts a new sequence without tag 141, queues exactly as many reports as the old
+Seeds 4960, reckless, and 27509, unruly or reckless, lose fills with no flag, and have no fix. A venue that resends nothing logs out, starts a new sequence without tag 141, queues exactly as many reports as the old
 sequence had numbers, and logs on. Message for message, that is a venue that goes on after a Logout. Flagging it would flag every such venue each morning. `UnprovenLogonTest` has
 the expected failure.
 
@@ -64,3 +64,5 @@ ran twice each way, on four cores that were also running the venue model. Outsid
 - A venue that is absent within its hours, and returns with a reset that discards what it had queued, ends its own gap. A venue that is only late sends the same Logon.
 - A node that is killed while it dials within the hours, or with `hours = "none"`, still leaves a gap.
 - A node that dies at two Logons in a row can still raise a false loss. `AnyVenueTest` has the expected failure.
+- So can a shard that stalls for over 5 s while the venue cuts connections in silence and moves, as it then hears of them out of order (well-behaved seeds 28285 and 28442, an expected failure).
+  In 28442 a connection arrives after the one that continues it, and is never marked as continued. In 28285 the later of two is taken for the older. Both causes were read from the traces, and no fix was tried.

@@ -194,14 +194,19 @@ final class PriorConnections {
 
     /** A Logon that the counterparty gave up just before this one may have reached the shards only after they were asked. */
     private void takeUpSkippedLogons() {
-        takeUp(late, each -> !each.bookmark.landmark().isKnown() && each.bookmark.next() <= each.logonNumber + 1 && skipped.contains(each.logonNumber));
+        takeUp(
+                late,
+                each -> !each.bookmark.landmark().isKnown()
+                        && each.bookmark.next() <= each.logonNumber + 1
+                        && skipped.contains(each.logonNumber));
     }
 
     /** Takes a later answer of the shards. Returns whether it has any news. */
     boolean learnOf(List<Earlier> known) {
         List<Earlier> news = known.stream()
                 .filter(each -> each.bookmark.next() <= logonNumber)
-.filter(each -> each.bookmark.landmark().isKnown() || earlier.stream().noneMatch(old -> old.connection == each.connection))
+                .filter(each -> each.bookmark.landmark().isKnown()
+                        || earlier.stream().noneMatch(old -> old.connection == each.connection))
                 .filter(each -> !earlier.contains(each) && !late.contains(each))
                 .toList();
         late.addAll(news);

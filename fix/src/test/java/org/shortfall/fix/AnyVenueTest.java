@@ -134,6 +134,16 @@ class AnyVenueTest {
         play(202138, Conduct.WELL_BEHAVED);
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A shard that was stalled hears of a connection after the one that continues it, and takes it for another sequence",
+            withExceptions = AssertionError.class)
+    void connectionsThatAShardHearsOfOutOfOrderFlagNobody() {
+        play(28442, Conduct.WELL_BEHAVED);
+        play(28285, Conduct.WELL_BEHAVED);
+    }
+
     /** The run checks its own figures and flags. */
     private static void play(long seed, Conduct conduct) {
         try (VenueRun run = new VenueRun(seed, conduct)) {

@@ -51,8 +51,8 @@ class RenumberingTest {
     }
 
     private void assertQuietAndExact() {
+        assertThat(cluster.gaps()).isEmpty();
         for (String account : ACCOUNTS) {
-            assertThat(cluster.shardOf(account).margin(account).reasons()).isEmpty();
             assertThat(cluster.shardOf(account).figures(account)).isEqualTo(trades.figures(account));
         }
     }
