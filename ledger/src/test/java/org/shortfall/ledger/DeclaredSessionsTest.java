@@ -38,7 +38,7 @@ class DeclaredSessionsTest {
     private long connections;
 
     private static Account account(String name) {
-        return new Account(name, Method.RULES, BigDecimal.TEN);
+        return Account.complete(name, Method.RULES, BigDecimal.TEN);
     }
 
     private static Declaration session(String name, String copy, @Nullable String hours, String... accounts) {
