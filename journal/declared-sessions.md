@@ -66,3 +66,6 @@ ran twice each way, on four cores that were also running the venue model. Outsid
 - A node that dies at two Logons in a row can still raise a false loss. `AnyVenueTest` has the expected failure.
 - So can a shard that stalls for over 5 s while the venue cuts connections in silence and moves, as it then hears of them out of order (well-behaved seeds 28285 and 28442, an expected failure).
   In 28442 a connection arrives after the one that continues it, and is never marked as continued. In 28285 the later of two is taken for the older. Both causes were read from the traces, and no fix was tried.
+- Seed 5566 of the well-behaved venue of spreads raises a false loss too. Its trace was not read.
+
+Seeds 20,000 to 29,999 were played in all seven ways on the final rules. The three with two copies, and the one with spreads, had no failure. With one copy, the failures are those above: 27509, 28285 and 28442.
