@@ -24,6 +24,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 - [versions.md](versions.md): Giving the journal's meaning a version.
 - [time.md](time.md): A time for each position.
+- [stated-times-and-ends.md](stated-times-and-ends.md): Asking an input when it happened, and an opening where it ends.
 - [disk-format.md](disk-format.md): The journal's format on disk.
 - [setting-aside.md](setting-aside.md): Setting aside a data folder that can't be trusted.
 - [room.md](room.md): Refusing inputs before the heap or the disk is full.

@@ -5,7 +5,6 @@ both the same answer: either the first is wrong with no flag, or the ordinary da
 
 | The firm whose figure is wrong | The ordinary day with the same inputs | What avoids it | Expected to fail |
 |---|---|---|---|
-| It has loaded an account's cash of 510,000, and its short positions are still to come | A client has only cash. [Flagging that was tried](opening-credit-looks-complete.md). A flag that ends with time or with another account's positions would still be on each such account when it is first read | Load the positions first: they wait in suspense, and flag the account | `faults/options/opening_credit_looks_complete.py` |
 | Cash of 5,100 with no purpose is a wire of 5,000 and a dividend of 100 | A wire of 5,100 comes while that dividend is unpaid | Give `purpose` | `MayBeStatedTest.aPaymentMayBeASmallPartOfCashWithNoPurpose` |
 | A statement lacks a dividend of 100, and has a deposit of 100 that nobody sent | The dividend has been paid, and the statement agrees | Send each deposit. The statement after the pay date books it | `MayBeStatedTest.soMayCashThatNeverComes` |
 | An opening with no cut-off has a split that is then sent with no time, and no price has come since | The split takes effect as it is sent, as a row with no time means | Give either its time. [The next price flags it](undated-split-meets-new-opening.md) | `ActionOrderTest.soDoesTheSplitItself` |

@@ -8,4 +8,4 @@ This is open.
 - **Tried, and undone:** Flagging a credit that comes with a cut-off. Every account that really holds only cash was then flagged after a take-over, until an operator
   dealt with it. Two scripts of other bugs met that flag in their plain set-up. Ending it with the load of any positions would hide a second file.
 - **No fix is possible** that leaves a new client's account quiet: [no sign](no-sign-in-the-back-office.md).
-- **Test:** `faults/options/opening_credit_looks_complete.py`, which is expected to fail. `MayBeStatedTest.anAccountOfCashAloneIsNotFlagged` holds the other side.
+- **Fixed in version 6:** [an opening now says where it ends](../stated-times-and-ends.md). `OpeningEndTest` holds that.

@@ -4,7 +4,6 @@ Testers (models) showed each. Their scripts in faults/ still fail. No change was
 
 | Script | It looks just like | What closing it would cost |
 |---|---|---|
-| `load_in_several_calls_unflagged` | The whole load of an account that really is short | A flag on every account that is opened by one call. `LoadNotices` gives the sign |
 | `killed_while_dialling_flags` | A venue that answered the Logon and sent fills to the node as it died | Silence about those fills, if its numbers are then reset |
 
 Three more were listed here, and have since been mended: [two sources](one-trade-under-two-sources.md), [a venue that answers no probe](venue-that-answers-no-probe.md) and [a full shard](full-shard-flags-nobody.md).

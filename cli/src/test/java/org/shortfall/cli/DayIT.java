@@ -170,7 +170,9 @@ class DayIT {
     }
 
     private void payIn() throws Exception {
-        String deposit = "[{\"source\": \"bank\", \"sequence\": 1, \"account\": \"BEAR\", \"amount\": \"30000\"}]";
+        String deposit =
+                "[{\"source\": \"bank\", \"sequence\": 1, \"account\": \"BEAR\", \"amount\": \"30000\", \"time\": \"%s\"}]"
+                        .formatted(Instant.now());
         sites.getFirst().post("/v1/cash", deposit);
         assertThat(sites.getLast()
                         .post("/v1/cash", deposit)

@@ -136,7 +136,7 @@ class DisasterIT {
     private void awaitHeard(UpCluster cluster, int number, String saver, String other) throws Exception {
         fill(cluster, saver, number, number + 1);
         String csv = "source,sequence,account,instrument,quantity,price\nvenue,%d,%s,ACME,1,9".formatted(number, other);
-        cluster.run("load", "fills", Files.writeString(scratch.resolve("again.csv"), csv));
+        cluster.run("load", "fills", Files.writeString(scratch.resolve("again.csv"), cluster.dated("fills", csv)));
         Shell.await(
                 "a flag on " + other,
                 () -> cluster.run("get", other, "--json").toString().contains("number " + number));

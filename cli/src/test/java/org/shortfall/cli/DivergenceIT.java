@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ class DivergenceIT {
     }
 
     private void deposit() throws Exception {
-        load("cash", "source,sequence,account,amount\nbank," + ++deposits + ",A,1\n");
+        load("cash", "source,sequence,account,amount,time\nbank," + ++deposits + ",A,1," + Instant.now());
     }
 
     private void load(String kind, String csv) throws Exception {

@@ -63,10 +63,13 @@ class SecondDayIT {
             LocalDate day = LocalDate.now(ZoneOffset.UTC).minusDays(2);
             cluster.load("instruments", "instrument,kind,price,feed\nAAA,stock,50,manual\nEUR,fx,1,manual\n");
             Path accounts = file("a.csv", "account,cash\nFILL,0\nWIRE,0\nSAME,0\nNEXT,0\nEURO,0\n");
-            cluster.output("load", "accounts", accounts, "--as-of", day + "T15:30:00Z");
+            cluster.output("load", "accounts", accounts, "--as-of", day + "T15:30:00Z", "--complete");
 
-            cluster.load("fills", "source,sequence,account,instrument,quantity,price\noms,1,FILL,AAA,1,50\n");
-            cluster.load("cash", "source,sequence,account,amount,currency\noms,2,WIRE,5,USD\noms,3,EURO,5,EUR\n");
+            cluster.load("fills", "source,sequence,account,instrument,quantity,price,date\noms,1,FILL,AAA,1,50," + day);
+            cluster.load(
+                    "cash",
+                    "source,sequence,account,amount,currency,date\noms,2,WIRE,5,USD,%s\noms,3,EURO,5,EUR,"
+                            .formatted(day));
             cluster.load("executions", """
                 source,trade_date,exec_id,account,side,instrument,quantity,price
                 venue,%s,E1,SAME,buy,AAA,1,50
@@ -107,14 +110,17 @@ class SecondDayIT {
 
             cluster.load("assignments", "source,sequence,account,instrument,quantity\nocc,1,PUTS,AAA-P,4\n");
             cluster.load("cash", "source,sequence,account,amount,currency\nbank,1,EURO,5,EUR\n");
-            cluster.load("splits", "source,sequence,instrument,new_shares,old_shares\nca,1,BBB,2,1\n");
+            cluster.load(
+                    "splits",
+                    "source,sequence,instrument,new_shares,old_shares,effective\nca,1,BBB,2,1,"
+                            + now.minusSeconds(5000));
             Shell.await(
                     "the flags",
                     () -> cluster.output("export")
                                     .lines()
                                     .filter(line -> line.contains("undated_opening"))
                                     .count()
-                            == 5);
+                            == 1);
 
             cluster.load("fills", FILLS + "oms,1,LATE,,AAA,100,49," + now.minusSeconds(7200));
             Matcher command =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -148,8 +149,12 @@ class UpgradeIT {
 
     private void repeatsChangeNothing(String version) throws Exception {
         for (JsonNode input : record.get("inputs")) {
-            JsonNode reply =
-                    site.post(input.get("path").asText(), input.get("body").asText());
+            JsonNode rows = new ObjectMapper().readTree(input.get("body").asText());
+            if (input.get("path").asText().equals("/v1/cash")) {
+                // A repeat with no time could be new cash, and would flag its account.
+                rows.forEach(row -> ((ObjectNode) row).putIfAbsent("time", TextNode.valueOf(MONDAY)));
+            }
+            JsonNode reply = site.post(input.get("path").asText(), rows.toString());
             if (version.equals("0.1.0") && input.get("path").asText().equals("/v1/positions")) {
                 // The release kept no opening quantity, so only that of a holding which has not moved can be compared.
                 assertThat(reply.findValuesAsText("status")).containsOnly("duplicate", "conflict");
@@ -164,20 +169,21 @@ class UpgradeIT {
             assertThat(now.get("equity")).isEqualTo(last.get("equity"));
             assertThat(now.get("overridden")).isEqualTo(last.get("overridden"));
         }
-        assertThat(cluster.run("load", "fills", file(FILLS + "closed,2,BEAR,PLAIN,1,10,"))
+        assertThat(cluster.run("load", "fills", file(FILLS + "closed,2,BEAR,PLAIN,1,10," + MONDAY))
                         .err())
                 .contains("closed");
-        assertThat(cluster.run("load", "fills", file(FILLS + "oms,3,BEAR,THIN,-999,8.05,"))
+        assertThat(cluster.run("load", "fills", file(FILLS + "oms,3,BEAR,THIN,-999,8.05," + MONDAY))
                         .out())
                 .contains("1 conflict");
     }
 
     private void oldTradesCanBeAmendedUnderNewRules() throws Exception {
         // Only version 2 takes fractions. These accounts are in different shards.
-        cluster.load("fills", FILLS + "new,1,DESK,PLAIN,0.5,8,\nnew,2,FUND,ACME,100.5,147," + MONDAY);
+        cluster.load(
+                "fills", FILLS + "new,1,DESK,PLAIN,0.5,8," + Instant.now() + "\nnew,2,FUND,ACME,100.5,147," + MONDAY);
         // 100.5 shares from before the 7 for 1 split cost 14,773.50, and are 703.5 at 21.50 beside the 9,100.
-        // Its positions were sent again with no cut-off, and this fill is dated before that.
-        assertFigures("FUND", "81931.75", "94848.87", "undated_opening");
+        // Its positions came with no cut-off, which releases record from 0.3.0, and this fill is dated before that.
+        assertFigures("FUND", "81931.75", "94848.87", undated);
         // A currency's default rate is now 0.025: 100 x 50 x 1.0837 + 0.025 x 10,891.185.
         assertFigures("EURO", "15891.18", "5690.78", undated);
         assertThat(answer("OIL").findValuesAsText("reason")).contains("unsettled_expiry");

@@ -54,13 +54,15 @@ class BustedChargesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "UNDONE, 0, 100000, false",
-        "STANDING, 100, 94500, false",
-        "FEE-KEPT, 0, 99500, false",
-        "OTHER, 0, 99993, true"
+        "UNDONE, 0, 100000, 30, ''",
+        "STANDING, 100, 94500, 90, ''",
+        "FEE-KEPT, 0, 99500, 30, ''",
+        "OTHER, 0, 99993, 30, half_loaded",
+        "CONTRADICTED, 0, 100000, 90, half_loaded",
+        "UNDATED, 0, 100000, 0, bust_after_statement"
     })
-    void aStatementMayAllowForTheBustWithItsCommission(String account, int shares, int cash, boolean isHeldBack)
-            throws Exception {
+    void aStatementAllowsForABustUpToItsCutOffWithItsCommission(
+            String account, int shares, int cash, int bustedAfterS, String flag) throws Exception {
         Instant traded = Instant.now().minusSeconds(120);
         cluster.save(
                 "/v1/accounts",
@@ -70,7 +72,7 @@ class BustedChargesTest {
                         new Execution(id, "", "ELM", Quantity.of(100), 50 * Decimals.ONE, Times.toNs(traded)),
                         new ReportDetails(
                                 id, true, List.of(new Charge("commission", "", BigDecimal.valueOf(500))), false, null),
-                        new ExecutionBust(id.withExecId("X"), "E")))
+                        new ExecutionBust(id.withExecId("X"), "E", Times.toNs(traded.plusSeconds(bustedAfterS)))))
                 .join();
 
         JsonNode breaks = cluster.post("a1", "/v1/reconcile/apply", """
@@ -82,7 +84,8 @@ class BustedChargesTest {
 
         JsonNode answer = cluster.read("/v1/accounts/" + account);
         assertThat(answer.get("equity").asText()).isEqualTo("100000.00");
-        assertThat(answer.get("incomplete").asBoolean()).isEqualTo(isHeldBack);
-        assertThat(breaks).hasSize(isHeldBack ? 1 : 0);
+        assertThat(answer.get("incomplete").asBoolean()).isEqualTo(!flag.isEmpty());
+        assertThat(answer.findValuesAsText("reason").contains(flag)).isEqualTo(!flag.isEmpty());
+        assertThat(breaks.isEmpty()).isEqualTo(!flag.equals("half_loaded"));
     }
 }

@@ -264,7 +264,10 @@ class BookedOnceTest {
         reconcile(STATEMENT_NS, broken, shares, currency, cash);
         desk.restart();
 
-        desk.send(kind.equals("bust") ? new FillBust("s", 2, fill) : new FillCorrection("s", 2, fill, 100, 61 * ONE));
+        desk.send(
+                kind.equals("bust")
+                        ? new FillBust("s", 2, fill, STATEMENT_NS + 1)
+                        : new FillCorrection("s", 2, fill, Quantity.of(100), 61 * ONE, STATEMENT_NS + 1));
         assertThat(causes()).isEqualTo(flagged ? List.of(BUST_AFTER_STATEMENT) : List.of());
     }
 

@@ -205,7 +205,7 @@ class MayBeStatedTest {
     void aLateSplitThatAStatementCoversFlagsATradeThatWasCorrectedSince(long hour, boolean flagged) {
         desk.send(FILL);
         reconcile(30 * HOUR, 0);
-        desk.send(new FillCorrection("s", 2, FILL, 20, 60 * ONE));
+        desk.send(new FillCorrection("s", 2, FILL, Quantity.of(20), 60 * ONE, 499 * HOUR));
         desk.restart();
         desk.send(new Split("s", 9, "Y", 5, 4, hour * HOUR, 500 * HOUR));
         assertThat(causes("A").contains(BUST_AFTER_STATEMENT)).isEqualTo(flagged);
@@ -664,7 +664,7 @@ class MayBeStatedTest {
     void aTradeThatIsRebookedWithNoBreakIsFlaggedOnceItsNewFillIsDismissed(boolean isBustFirst) {
         desk.send(FILL);
         reconcile(30 * HOUR, 0);
-        FillBust bust = new FillBust("s", 2, FILL);
+        FillBust bust = new FillBust("s", 2, FILL, 499 * HOUR);
         if (isBustFirst) {
             desk.send(bust);
             assertThat(causes("A")).isEmpty();

@@ -157,7 +157,7 @@ class StatementsTest {
         Fill booked = new Fill("s", 1, "A", "", "X", 10, 60 * ONE, 90 * SECOND);
         desk.send(booked);
         cutOff(false);
-        desk.send(new FillCorrection("s", 2, booked, 12, 60 * ONE));
+        desk.send(new FillCorrection("s", 2, booked, Quantity.of(12), 60 * ONE, CUT_OFF_NS + 1));
         desk.send(new CashMovement("s", 3, "A", BigDecimal.TEN, "USD", 90 * SECOND));
         assertThat(desk.rig.margin("A").incomplete()).isFalse();
         Fill late = new Fill("s", 4, "A", "", "X", 5, 60 * ONE, CUT_OFF_NS);

@@ -7,6 +7,9 @@ package org.shortfall.model;
 public sealed interface Amendment extends Report permits Amendment.OfFill, Amendment.OfExecution {
     ReportId target();
 
+    /** When it was made, or zero if its sender has not said. It decides whether a statement allows for it. */
+    long madeNs();
+
     /** A shard does not keep a numbered fill's content, so its amendment restates it. */
     sealed interface OfFill extends Amendment permits FillBust, FillCorrection {
         String source();

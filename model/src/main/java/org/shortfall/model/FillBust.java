@@ -1,8 +1,17 @@
 package org.shortfall.model;
 
 /** Undoes a {@link Fill}. It shares its source's numbering with fills and cash. */
-public record FillBust(String source, long sequence, Fill fill) implements Amendment.OfFill {
+public record FillBust(
+        String source,
+        long sequence,
+        Fill fill,
+        @Added(since = Version.V6, dispensable = true) long madeNs) implements Amendment.OfFill {
     public FillBust {
         fill.requireOther(source, sequence);
+    }
+
+    /** A bust with no time. */
+    public FillBust(String source, long sequence, Fill fill) {
+        this(source, sequence, fill, 0);
     }
 }

@@ -10,10 +10,17 @@ public record FillCorrection(
         long sequence,
         Fill fill,
         @StoredAs("quantity") Quantity exactQuantity,
-        long price) implements Amendment.OfFill {
+        long price,
+        @Added(since = Version.V6, dispensable = true) long madeNs)
+        implements Amendment.OfFill {
     public FillCorrection {
         fill.requireOther(source, sequence);
         Limits.price("new_price", price);
+    }
+
+    /** A correction with no time. */
+    public FillCorrection(String source, long sequence, Fill fill, Quantity exactQuantity, long price) {
+        this(source, sequence, fill, exactQuantity, price, 0);
     }
 
     /** A correction to a whole quantity. */

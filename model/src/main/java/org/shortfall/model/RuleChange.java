@@ -29,6 +29,9 @@ public enum RuleChange {
     TIMES_OF_EXPIRY(V6, "An unsettled contract is flagged from its time of expiry, which is needed outside USD."),
 
     // Openings and the times of inputs.
+    AMENDMENTS_HAVE_TIMES(
+            V6,
+            "A bust or correction is placed against a cut-off by its own time, and flags its account if it has none."),
     CLAIMS_END_WITH_THEIR_TRADES(
             V6, "What a report states of an undefined instrument is dropped if its trade has been busted or moved."),
     LATE_SPLITS_CLEAR_FILLS(V6, "A late split ends the doubt on each fill whose price it explains."),

@@ -269,7 +269,7 @@ final class Targets {
     private static Report amend(ExecutionId trade, String execId, Notice.@Nullable Figures figures, long madeNs) {
         ExecutionId id = trade.withExecId(execId);
         return figures == null
-                ? new ExecutionBust(id, trade.execId())
+                ? new ExecutionBust(id, trade.execId(), madeNs)
                 : new ExecutionCorrection(
                         id, trade.execId(), figures.instrument(), figures.size(), figures.price(), madeNs);
     }

@@ -883,6 +883,7 @@ components:
         side: {type: string, enum: [buy, sell], description: Signs an unsigned quantity}
         price: {$ref: "#/components/schemas/Decimal"}
         fill_time: {type: string, format: date-time}
+        time: {type: string, format: date-time, description: "When it was made. Without it, an account whose statement has the trade is flagged"}
         fill_source: {$ref: "#/components/schemas/Name"}
         book: {type: string}
     Correction:
@@ -899,6 +900,7 @@ components:
         side: {type: string, enum: [buy, sell], description: Signs an unsigned quantity}
         price: {$ref: "#/components/schemas/Decimal"}
         fill_time: {type: string, format: date-time}
+        time: {type: string, format: date-time, description: "When it was made. Without it, an account whose statement has the trade is flagged"}
         new_quantity: {type: integer, format: int64}
         new_price: {$ref: "#/components/schemas/Decimal"}
         fill_source: {$ref: "#/components/schemas/Name"}
@@ -929,6 +931,7 @@ components:
         account: {$ref: "#/components/schemas/Name"}
         side: {type: string, enum: [buy, sell]}
         ref_exec_id: {$ref: "#/components/schemas/Name"}
+        time: {type: string, format: date-time, description: "When it was made. Without it, an account whose statement has the trade is flagged"}
     ExecutionCorrection:
       type: object
       additionalProperties: false

@@ -79,6 +79,8 @@ public enum Wording {
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
+    AMENDED_WITH_NO_TIME(
+            "a bust or correction with no time came after the cut-off, and the statement may or may not allow for it: reconcile a later one"),
     REBOOKED_IN_STATEMENT(
             "its statement had a trade that was dismissed, and may or may not allow for a bust or correction: reconcile a later one"),
     PRICE_IGNORED_SPLIT(

@@ -28,7 +28,7 @@ final class ReportRows {
     }
 
     static ExecutionBust executionBust(Fields row) {
-        return new ExecutionBust(id(row), row.name("ref_exec_id"));
+        return new ExecutionBust(id(row), row.name("ref_exec_id"), madeNs(row));
     }
 
     static ExecutionCorrection executionCorrection(Fields row) {
@@ -38,11 +38,12 @@ final class ReportRows {
                 row.name("instrument", ""),
                 row.quantity("quantity").abs(),
                 row.price("price"),
-                row.timeNsOrNow("time"));
+                row.timeNsOrNow("time"),
+                madeNs(row) == 0);
     }
 
     static FillBust bust(Fields row) {
-        return new FillBust(row.name("source"), row.whole("sequence"), restated(row));
+        return new FillBust(row.name("source"), row.whole("sequence"), restated(row), madeNs(row));
     }
 
     static FillCorrection correction(Fields row) {
@@ -51,7 +52,13 @@ final class ReportRows {
                 row.whole("sequence"),
                 restated(row),
                 row.quantity("new_quantity"),
-                row.price("new_price"));
+                row.price("new_price"),
+                madeNs(row));
+    }
+
+    /** A date alone can't be placed against a cut-off of that day, and may be the trade's. So it counts as no time. */
+    private static long madeNs(Fields row) {
+        return row.has("time") ? row.timeNsOrNow("time") : 0;
     }
 
     private static ExecutionId id(Fields row) {

@@ -24,13 +24,13 @@ public enum RowKind implements Layout {
     BUSTS(
             ReportRows::bust,
             "source sequence fill_sequence account instrument quantity price fill_time",
-            "fill_source book side"),
+            "fill_source book side time"),
     CORRECTIONS(
             ReportRows::correction,
             "source sequence fill_sequence account instrument quantity price fill_time new_quantity new_price",
-            "fill_source book side"),
+            "fill_source book side time"),
     EXECUTIONS(ReportRows::execution, "source trade_date exec_id account side instrument quantity price", "book time"),
-    EXECUTION_BUSTS(ReportRows::executionBust, "source trade_date exec_id account side ref_exec_id", ""),
+    EXECUTION_BUSTS(ReportRows::executionBust, "source trade_date exec_id account side ref_exec_id", "time"),
     EXECUTION_CORRECTIONS(
             ReportRows::executionCorrection,
             "source trade_date exec_id account side ref_exec_id quantity price",

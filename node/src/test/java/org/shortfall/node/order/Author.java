@@ -163,7 +163,7 @@ final class Author {
         if (deal.trade.route() == Route.EXECUTION) {
             row = execution(isBust ? "execution-busts" : "execution-corrections", deal.trade)
                     .with("ref_exec_id", named.get("exec_id"));
-            row = isBust ? row : row.with("quantity", deal.quantity.abs(), "price", deal.price, "time", time());
+            row = isBust ? row : row.with("quantity", deal.quantity.abs(), "price", deal.price);
         } else {
             Map<String, String> fill = deal.original.cells();
             row = numbered(isBust ? "busts" : "corrections", "venue")
@@ -173,6 +173,7 @@ final class Author {
                     .with("price", named.getOrDefault("new_price", named.get("price")), "fill_time", fill.get("time"));
             row = isBust ? row : row.with("new_quantity", deal.quantity, "new_price", deal.price);
         }
+        row = row.with("time", time());
         deal.latest = row;
         send("amendment", Way.LOAD, deal.trade.account(), row);
     }

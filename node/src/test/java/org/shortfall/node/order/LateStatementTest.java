@@ -14,14 +14,13 @@ import static org.shortfall.node.order.SmallWeeks.statement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small weeks in which a true statement or payment meets a late input. Each once ended wrong, with no flag. */
 class LateStatementTest {
     @Test
     void itMayHaveOnlyTheFirstOfTwoLateCorrections() {
         assertEnds(
-                Verdict.Kind.FLAGGED,
+                Verdict.Kind.RIGHT,
                 late(
                         List.of(WEDNESDAY + " amendment", FRIDAY + " amendment", THURSDAY + " statement"),
                         opening("AAA"),
@@ -161,7 +160,7 @@ class LateStatementTest {
     @Test
     void itMayAllowForALateBustOfATradeThatASplitPaidAFractionFor() {
         assertEnds(
-                Verdict.Kind.FLAGGED,
+                Verdict.Kind.RIGHT,
                 late(
                         List.of(THURSDAY + " amendment", FRIDAY + " statement"),
                         opening("BBB"),
@@ -236,9 +235,6 @@ class LateStatementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a trade that nobody sent is missed by a statement if a busted one has just its figures",
-            withExceptions = AssertionError.class)
     void aLostTradeMayBeJustLikeABustedOne() {
         Week week = late(
                 List.of(),

@@ -314,6 +314,10 @@ final class Amendments {
     }
 
     private void amend(Amendment amendment, Kept.Root root, @Nullable Correction correction) {
+        statedTrades.atItsTime(amendment, root, () -> book(amendment, root, correction));
+    }
+
+    private void book(Amendment amendment, Kept.Root root, @Nullable Correction correction) {
         Trade booked = root.booked();
         Trade corrected = correction == null ? null : correction.trade;
         boolean isDoubted = statedTrades.doubt(amendment, root, corrected);

@@ -238,8 +238,7 @@ public final class Trades {
         book(account, book, instrument, millionths, price, timeNs);
         state.delivered.traded(account, instrument, millionths, timeNs, true);
         state.prices.redefinedHoldings.amended(account, instrument, timeNs);
-        Amended amended =
-                new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs());
+        Amended amended = postings.amendmentOf(new Traded(account, book, instrument, millionths, price, timeNs));
         postings.add(amended);
         state.payments.amended(amended);
     }

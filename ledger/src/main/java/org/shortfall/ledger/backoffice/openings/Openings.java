@@ -79,14 +79,14 @@ public final class Openings {
                 && millionths != 0
                 && cutOffNs(account) == 0
                 && state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
-            if (!state.undated.holders.contains(instrument, account)) {
+            if (!mayBeARepeat(account, instrument)) {
                 return Verdict.refused(
                         "%s had a split or a dividend at %s, and this position could be from either side of it: give the opening its cut-off, with --as-of or as_of"
                                 .formatted(
                                         names.instruments().spellings().name(spelling),
                                         Times.toInstant(latestActionNs)));
             } else if (names.instruments().formerOwners.of(spelling).isEmpty()) {
-                // The holding was opened before the action, so this row can only be that file's again.
+                // The account was opened before the action, so only a repeat of that file can be taken.
                 effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
                 return Verdict.SAVED;
             }
@@ -141,6 +141,14 @@ public final class Openings {
         }
         trades.cashIfCurrency(account, book, instrument);
         return Verdict.SAVED;
+    }
+
+    /** Versions before 3 did not record who had opened what with no cut-off. */
+    private boolean mayBeARepeat(int account, int instrument) {
+        return state.undated.holders.contains(instrument, account)
+                || (state.undated.loadedNs(account) == 0
+                        && state.accounts.isDefined(account)
+                        && !state.newAccounts.contains(account));
     }
 
     public Verdict take(OpeningPosition opening) {

@@ -24,6 +24,7 @@ import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Added;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.RuleChange;
@@ -48,6 +49,8 @@ public final class DatedPostings implements Section {
     private static final int LATE_PAYMENT = 4;
     private static final int REDEFINITION = 5;
     private static final int STATED_PAYMENT = 6;
+    private static final int DATED_TRADE = 7;
+    private static final int UNDATED_TRADE = 8;
 
     /** A change to an account. */
     public sealed interface Posting {
@@ -65,10 +68,19 @@ public final class DatedPostings implements Section {
         public boolean isAfter(long cutOffNs) {
             return timeNs > cutOffNs;
         }
+
+        Traded opposite() {
+            return new Traded(account, book, instrument, -millionths, price, timeNs);
+        }
     }
 
-    /** What a bust or correction booked at its trade's time. A statement from between the two times lacks it. */
-    public record Amended(Traded trade, long timeNs) implements Posting {
+    /**
+     * What a bust or correction booked at its trade's time. A statement from between the two times lacks it.
+     *
+     * @param dating null for a trade that an operator has booked late, and before version 6. The time is then that of its arrival
+     */
+    public record Amended(
+            Traded trade, long timeNs, @Added @Nullable Dating dating) implements Posting {
         @Override
         public int account() {
             return trade.account;
@@ -78,6 +90,13 @@ public final class DatedPostings implements Section {
         public boolean isAfter(long cutOffNs) {
             return timeNs > cutOffNs && !trade.isAfter(cutOffNs);
         }
+    }
+
+    /** Where a bust's or correction's time comes from. */
+    public enum Dating {
+        STATED,
+        /** It stated none, so it may have been made at any time since its trade. */
+        BY_ARRIVAL
     }
 
     public record Paid(
@@ -119,6 +138,10 @@ public final class DatedPostings implements Section {
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
     private long forgottenUntilNs;
+
+    /** The time that the bust or correction in hand states, which is zero if it has none. It is null between inputs, so it is not stored. */
+    private @Nullable Long amendedNs;
+
     private @Nullable Consumer<Posting> follower;
 
     public DatedPostings(Sections state) {
@@ -144,6 +167,26 @@ public final class DatedPostings implements Section {
         // A batch of fills has no time of its own, and may release an amendment long after a quiet shard's last epoch.
         long entryNs = state.history.isKept() ? state.progress.entryTimeNs() : 0;
         return state.cutOffs.present(Math.max(entryNs, state.calendar.bodyNs()));
+    }
+
+    /** Books a bust or correction that was made at this time, which is zero if it is not known. */
+    public void amending(long madeNs, Runnable book) {
+        amendedNs = madeNs;
+        try {
+            book.run();
+        } finally {
+            amendedNs = null;
+        }
+    }
+
+    /** The posting for what the input in hand changes of an earlier trade. */
+    public Amended amendmentOf(Traded trade) {
+        if (amendedNs == null) {
+            return new Amended(trade, presentNs(), null);
+        }
+        return amendedNs == 0
+                ? new Amended(trade, presentNs(), Dating.BY_ARRIVAL)
+                : new Amended(trade, amendedNs, Dating.STATED);
     }
 
     /** Only a replay has a follower. */
@@ -333,8 +376,8 @@ public final class DatedPostings implements Section {
 
     private static void write(Posting posting, ByteWriter out) {
         switch (posting) {
-            case Amended(Traded trade, long timeNs) ->
-                out.u8(TRADE)
+            case Amended(Traded trade, long timeNs, Dating dating) ->
+                out.u8(dating == null ? TRADE : dating == Dating.STATED ? DATED_TRADE : UNDATED_TRADE)
                         .varint(trade.account)
                         .varint(trade.book)
                         .varint(trade.instrument)
@@ -363,7 +406,7 @@ public final class DatedPostings implements Section {
             case FORGOTTEN -> forgottenUntilNs = in.i64();
             case SETTLEMENT -> settledNs.put((int) in.varint(), in.i64());
             case REDEFINITION -> redefinedNs.put((int) in.varint(), in.i64());
-            case TRADE ->
+            case TRADE, DATED_TRADE, UNDATED_TRADE ->
                 keep(new Amended(
                         new Traded(
                                 (int) in.varint(),
@@ -372,7 +415,8 @@ public final class DatedPostings implements Section {
                                 in.signed(),
                                 in.signed(),
                                 in.i64()),
-                        in.i64()));
+                        in.i64(),
+                        tag == TRADE ? null : tag == DATED_TRADE ? Dating.STATED : Dating.BY_ARRIVAL));
             case LATE_PAYMENT -> {
                 long timeNs = in.i64();
                 keep(new PaidLate(readPaid(in.u8(), in), timeNs));

@@ -118,9 +118,14 @@ public final class LaterPostings implements PostingSink {
                 if (hasHadActionSince(amended.trade())) {
                     inexact.set(amended.account());
                 }
-                amendments
-                        .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
-                        .add(amended.trade());
+                List<Traded> all = amendments.computeIfAbsent(amended.account(), _ -> new ArrayList<>());
+                all.add(amended.trade());
+                // The statement can't allow for one that was made later, so it must explain no difference. Its
+                // holding's
+                // breaks are still held back, as the statement may have an earlier correction that this one replaced.
+                if (amended.dating() == DatedPostings.Dating.STATED) {
+                    all.add(amended.trade().opposite());
+                }
             }
             case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
             case PaidLate(Paid paid, long _) -> {

@@ -20,14 +20,36 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 
 /** Finds the busts and corrections that a statement may or may not have allowed for. Only the next one can tell. */
 public record StatedTrades(Sections state) {
+    /** Books an amendment so that a statement can place it against its cut-off. */
+    public void atItsTime(Amendment amendment, Kept.Root root, Runnable book) {
+        if (areDated()) {
+            state.postings.amending(madeNs(amendment, root), book);
+        } else {
+            book.run();
+        }
+    }
+
+    /** Zero if it states no credible time. Some venues repeat the trade's own time in its bust. */
+    private long madeNs(Amendment amendment, Kept.Root root) {
+        long statedNs = amendment.madeNs();
+        return areDated() && statedNs > root.original().timeNs() && statedNs <= state.undated.latestCredibleNs()
+                ? Math.min(statedNs, state.postings.presentNs())
+                : 0;
+    }
+
+    private boolean areDated() {
+        return state.versions.has(RuleChange.AMENDMENTS_HAVE_TIMES);
+    }
+
     /**
-     * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
-     * had a break that this amendment would explain. Any other break may include it, so
-     * the amendment is then booked, and flagged.
+     * Flags the account, and returns true, if the trade is from before its statement and the amendment must not be booked: it was made
+     * before the cut-off too, the trade was never booked itself, or the statement had a break that it would explain. One that has no
+     * time, or that any other break may include, is booked and flagged.
      *
      * @param corrected null for a bust
      */
@@ -44,12 +66,17 @@ public record StatedTrades(Sections state) {
             }
             return false;
         }
-        boolean isWithheld =
-                booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
+        long madeNs = madeNs(amendment, root);
+        boolean isWithheld = booked == null
+                || (madeNs != 0 && state.cutOffs.coversTrade(account, madeNs))
+                || state.suspense.holdsLike(booked)
+                || explainsABreak(account, booked, corrected);
         if (!isWithheld) {
             state.history.setAmended(account, state.postings.presentNs());
         }
-        if (isWithheld || mayBeInABreak(account, Objects.requireNonNull(booked), corrected, timeNs)) {
+        if (isWithheld
+                || (areDated() && madeNs == 0)
+                || mayBeInABreak(account, Objects.requireNonNull(booked), corrected, timeNs)) {
             StoredReason reason = Repeats.reason(
                     isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
                     amendment.id(),
@@ -65,7 +92,7 @@ public record StatedTrades(Sections state) {
         if (state.history.isKept() && state.instruments.isListed(instrument)) {
             Traded nothing =
                     new Traded(account, state.names.books().intern(trade.book()), instrument, 0, 0, trade.timeNs());
-            Amended amended = new Amended(nothing, state.postings.presentNs());
+            Amended amended = state.postings.amendmentOf(nothing);
             state.postings.add(amended);
             state.payments.amended(amended);
         }
@@ -112,7 +139,7 @@ public record StatedTrades(Sections state) {
             if (mayBeForgotten
                     || state.postings
                             .of(account)
-                            .anyMatch(each -> each instanceof Amended(Traded trade, long amendedNs)
+                            .anyMatch(each -> each instanceof Amended(Traded trade, long amendedNs, var _)
                                     && amendedNs > cutOffNs
                                     && trade.timeNs() < effectiveNs
                                     && trade.millionths() != 0
@@ -120,6 +147,23 @@ public record StatedTrades(Sections state) {
                 state.history.setAmended(account, state.postings.presentNs());
                 state.doubts.raise(account, doubt);
             }
+        }
+    }
+
+    /** Precedes a statement. It may or may not allow for an amendment with no time that came after its cut-off. */
+    void closing(int account, long cutOffNs) {
+        if (areDated()
+                && state.doubts.onAccounts.allOf(account).stream()
+                        .noneMatch(open -> open.stored().cause() == Reason.Cause.BUST_AFTER_STATEMENT)
+                && state.postings
+                        .of(account)
+                        .anyMatch(each -> each instanceof Amended amended
+                                && amended.dating() == DatedPostings.Dating.BY_ARRIVAL
+                                && amended.isAfter(cutOffNs)
+                                && amended.trade().millionths() != 0)) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.BUST_AFTER_STATEMENT).withDetail(Wording.AMENDED_WITH_NO_TIME));
         }
     }
 

@@ -93,6 +93,9 @@ public final class Statements {
         }
         state.bookedBreaks.closed(account, timeNs);
         state.history.closing(account, cutOff, hasBegun(account));
+        if (!cutOff.opening()) {
+            new StatedTrades(state).closing(account, timeNs);
+        }
         state.lateDeliveries.remove(account);
         state.cutOffs.set(
                 account,
