@@ -1,0 +1,217 @@
+"""A loopback cluster, with a proxy on each link between sites if asked. Run scripts from the project's root.
+
+BASE_PORT is the first port. A cluster takes 12 for each shard, and its proxies 12 more for each shard.
+"""
+import hashlib, http.client, itertools, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
+from collections import defaultdict
+from datetime import datetime, timezone
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = Path(".").resolve()
+now = time.time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+
+
+DAY = 86400
+
+
+def java_program():
+    return (os.environ.get("JAVA_HOME") or subprocess.run([ROOT / "bin/java-home"], capture_output=True, text=True).stdout.strip()) + "/bin/java"
+
+
+def classpath(root):
+    return f"{root}/lib/*" if (root / "lib").is_dir() else f"{root}/cli/target/shortfall.jar:{root}/cli/target/lib/*"
+
+
+def iso(t=None):
+    return datetime.fromtimestamp(now() if t is None else t, timezone.utc).isoformat(timespec="microseconds")
+
+
+def seconds_of(text):
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def scope(roles):
+    """The sources and feeds that a new token must name."""
+    return {key: ["*"] for role, key in (("fills", "sources"), ("prices", "feeds")) if role in roles}
+
+
+def is_gap(reason):
+    """A drop copy's gap. It flags every account, so check_fix.check_gaps judges it on all of them."""
+    return reason["flag"] == "incomplete" and reason["reason"] == "rejected_report" and reason.get("input", "").startswith("gap ")
+
+
+def own_flags(answer):
+    return [x for x in answer["reasons"] if x["flag"] == "incomplete" and not is_gap(x)]
+
+
+def until(check, seconds, what):
+    end = now() + seconds
+    while not (value := check()):
+        if now() > end:
+            raise TimeoutError(what)
+        time.sleep(0.1)
+    return value
+
+
+def shard_of(name, shards):
+    h = 0
+    for ch in name:
+        h = (31 * h + ord(ch)) & 0xFFFFFFFF
+    h = ((h ^ h >> 16) * 0x85EBCA6B) & 0xFFFFFFFF
+    h = ((h ^ h >> 13) * 0xC2B2AE35) & 0xFFFFFFFF
+    return 1 + ((h ^ h >> 16) & 1023) * shards // 1024
+
+
+class Cluster:
+    def __init__(self, shards=1, wan=False, opts="", keep=False, before_start=None, first_build=ROOT):
+        self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
+        self.first_build, self.upgraded = first_build, first_build == ROOT
+        self.builds = defaultdict(lambda: first_build)  # The build with which each node starts.
+        self.port = int(os.environ.get("BASE_PORT", 12200))
+        self.names = [f"{s}{n}" for n in range(1, shards + 1) for s in "abc"]
+        self.base = {name: self.port + 4 * i for i, name in enumerate(self.names)}
+        self.procs, self.helpers, self.closed, self.local = {}, [], False, threading.local()
+
+    def __enter__(self):
+        for port in range(self.port, self.port + self.shards * (24 if self.wan else 12)):
+            with socket.socket() as s:
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1); s.bind(("127.0.0.1", port))  # Fails if the port is taken.
+        self.scratch = Path(tempfile.mkdtemp())
+        self.dir = self.scratch / "cluster"
+        try:
+            done = self.cli("init", self.dir, "--local", "--shards", self.shards, "--base-port", self.port)
+            assert done.returncode == 0, done
+            self.secret = (self.dir / "admin.token").read_text().strip()
+            if self.before_start:
+                self.before_start(self)
+            if self.wan:
+                self._proxy()
+            for name in self.names:
+                self.start(name)
+            self.ready()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.closed = True
+        for p in [*self.procs.values(), *self.helpers]:
+            p.kill(); p.wait()
+        if not self.keep:
+            shutil.rmtree(self.scratch)
+
+    def facts(self, **fields):
+        """Fields that are new in version 6 of the rules. During an upgrade, clients leave them out until it is active."""
+        return fields if self.upgraded else {}
+
+    def helper(self, name, *args):
+        """Starts one of this folder's Java programs."""
+        classes = self.scratch / "classes"
+        subprocess.run([java_program() + "c", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-d", classes, "-cp", classpath(self.first_build), HERE / f"{name}.java"], check=True)
+        p = subprocess.Popen([java_program(), "--enable-native-access=ALL-UNNAMED", "-Xmx600m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=3",
+                              "-cp", f"{classpath(self.first_build)}:{classes}", name, *map(str, args)],
+                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=(self.scratch / f"{name}.log").open("w"), text=True)
+        self.helpers.append(p)
+        return p
+
+    def _proxy(self):
+        port, args, self.tags = self.port + 12 * self.shards, [], []
+        with (self.dir / "cluster.toml").open("a") as toml:
+            for name in self.names:
+                for site in sorted(set("abc") - {name[0]}):
+                    toml.write(f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\npeer = '127.0.0.1:{port}'\nclient = '127.0.0.1:{port + 1}'\n")
+                    for i, kind in enumerate(("peer", "client")):
+                        tags = [f"{kind}{name[1]}-{site}{name[0]}", f"{kind}{name[1]}-{name[0]}{site}"]
+                        self.tags += tags
+                        args.append(f"{port + i}:{self.base[name] + i}:{17 if 'c' in (site, name[0]) else 1}:{tags[0]}:{tags[1]}")
+                    port += 2
+        self.proxy = self.helper("Proxy", *args)
+        self.proxy.stdout.readline()
+
+    def links(self, order, test):
+        """test(kind, shard, from site, to site) chooses directions of links. Proxy.java lists the orders."""
+        self.proxy.stdin.write(" ".join([order, *(t for t in set(self.tags) if test(t[:-4], int(t[-4]), t[-2], t[-1]))]) + "\n")
+        self.proxy.stdin.flush(); self.proxy.stdout.readline()
+
+    def cut(self, test=lambda kind, shard, src, dst: False):
+        """Holds every direction that the test names; no argument heals."""
+        self.links("hold", test)
+
+    def start(self, name):
+        opts = f"-Xmx768m -Xms512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 {self.opts} {os.environ.get('SHORTFALL_JAVA_OPTS', '')}"
+        with (self.scratch / f"{name}.log").open("a") as log:
+            self.procs[name] = subprocess.Popen([self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir], stdout=log, stderr=log,
+                                                env=dict(os.environ, SHORTFALL_JAVA_OPTS=opts, SHORTFALL_NO_BUILD="1"))
+
+    def kill(self, name, sig=signal.SIGKILL):
+        p = self.procs.pop(name); p.send_signal(sig); p.wait()
+
+    def confine(self, name, cores):
+        for task in os.listdir(f"/proc/{self.procs[name].pid}/task"):
+            try: os.sched_setaffinity(int(task), cores)
+            except OSError: pass
+
+    def pause(self, name): self.procs[name].send_signal(signal.SIGSTOP)
+    def resume(self, name): self.procs[name].send_signal(signal.SIGCONT)
+    def log(self, name): return (self.scratch / f"{name}.log").read_text()
+
+    def metric(self, name, metric):
+        found = re.search(rf"^shortfall_{metric}(\{{.*\}})? (\S+)", str(self.call(name, "/metrics", timeout=1)[1]), re.M)
+        return found and float(found[2])
+
+    def leader(self, shard):
+        return next((n for n in self.names if n[1] == str(shard) and self.metric(n, "leader")), f"a{shard}")
+
+    def ready(self, names=None, seconds=90):
+        for name in names or list(self.procs):
+            until(lambda: self.call(name, "/readyz")[0] == 200, seconds, f"{name} is not ready")
+
+    def cli(self, *args):
+        return subprocess.run([(ROOT if self.upgraded else self.first_build) / "bin/shortfall", *map(str, args)], capture_output=True, text=True,
+                              env=dict(os.environ, SHORTFALL_CLUSTER=str(self.dir), SHORTFALL_NO_BUILD="1", SHORTFALL_JAVA_OPTS="-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3"))
+
+    def call(self, node, path, body=None, timeout=8, method=None, secret=None):
+        """(status, reply); the status is 0 if the node did not answer. A caller that gives up closes its connection."""
+        kept = self.local.__dict__.setdefault("kept", {})
+        conn, owner, at = kept.pop(node, (None, None, 0))
+        if conn and (owner is not self.procs.get(node) or now() - at > 20): conn.close(); conn = None
+        owner, conn = self.procs.get(node), conn or http.client.HTTPConnection("127.0.0.1", self.base[node] + 2, timeout=timeout)
+        try:
+            if conn.sock: conn.sock.settimeout(timeout)
+            conn.request(method or ("GET" if body is None else "POST"), path, None if body is None else json.dumps(body).encode(),
+                         {"Authorization": "Bearer " + (secret or self.secret)})
+            reply = conn.getresponse(); text = reply.read().decode()
+            if not reply.will_close: kept[node] = (conn, owner, now())
+            return reply.status, json.loads(text) if text[:1] == "{" else text
+        except (OSError, http.client.HTTPException) as e:
+            conn.close()
+            return 0, repr(e)
+
+    def post(self, kind, rows, node="a1"):
+        status, reply = until(lambda: (r := self.call(node, "/v1/" + kind, rows))[0] not in (0, 503) and r, 60, kind)
+        assert status == 200, (kind, status, reply)
+        return [r["status"] for r in reply["results"]]
+
+    def get(self, path, node="a1"):
+        return until(lambda: (r := self.call(node, path))[0] == 200 and r[1], 30, path)
+
+    def account_in(self, shard, stem):
+        return next(n for i in itertools.count() if shard_of(n := f"{stem}{i}", self.shards) == shard)
+
+    def issue(self, name, *roles):
+        for n in itertools.count():
+            status, reply = self.call("a1", "/v1/tokens", dict(name=f"{name}{n}", roles=roles, **scope(roles)))
+            if status == 200: return reply["secret"]
+            assert n < 20, reply
+
+    def start_feed(self, prices, feed="main"):
+        """Gives each site an image of the prices, which the caller may change, every 30 ms."""
+        def run(site):
+            for sequence in itertools.takewhile(lambda _: not self.closed, itertools.count(1)):
+                at = iso(now() - 0.002); rows = [dict(instrument=i, price=str(p), time=at) for i, p in list(prices.items())]
+                self.call(site + "1", "/v1/prices", dict(feed=feed, sequence=sequence, image=True, time=at, ticks=rows), 0.3); time.sleep(0.03)
+        for site in "abc":
+            threading.Thread(target=run, args=(site,), daemon=True).start()
