@@ -119,7 +119,8 @@ final class StreamOrder {
         List<Answer> latest = new ArrayList<>(answers);
         for (int row = 0; row < latest.size(); row++) {
             if (rows.tag(row).position() > answers.get(row).tag().position()) {
-                latest.set(row, rows.answer(row, answers.get(row).account()));
+                // The remembered answer has grown older, so it may be stale by now.
+                latest.set(row, rows.answer(row, answers.get(row).account()).agedBy(0));
             }
         }
         return latest;

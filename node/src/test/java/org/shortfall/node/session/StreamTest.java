@@ -17,6 +17,7 @@ import org.shortfall.client.StreamCursor;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.client.Subscription;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Tag;
 
 class StreamTest extends WithCluster {
@@ -139,6 +140,23 @@ class StreamTest extends WithCluster {
         sink.onChanges(crossed, List.of(FakeShard.answer(first, -1, crossed)), List.of(), System.nanoTime());
 
         assertThat(next(StreamEvent.Changed.class).tag().position()).isGreaterThanOrEqualTo(read.position());
+    }
+
+    @Test
+    void aReadThatTakesAnEventsPlaceIsStaleOnceItsPricesAreOld() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(events::add);
+        var sink = cluster.node("a1").followers.take().sink();
+        client.submit(FakeCluster.fill(1, first, -5)).join();
+        client.read(first).join();
+        Thread.sleep(Limits.FRESH_MS + 50);
+        Tag listed = new Tag(1, 0, 0);
+
+        sink.onList(listed, List.of(FakeShard.answer(first, -1, listed)), List.of(), System.nanoTime());
+
+        Answer given = next(StreamEvent.Listed.class).accounts().getFirst();
+        assertThat(given.priceAgeMs()).isGreaterThan(Limits.FRESH_MS);
+        assertThat(given.stale()).isTrue();
     }
 
     @Test
