@@ -10,7 +10,7 @@ import java.util.stream.*;
 import org.shortfall.client.*;
 import org.shortfall.model.*;
 
-/** Drives the Java client for the recorder: calls from standard input, two clock feeds, a subscriber and a flood. */
+/** Drives the Java client for the recorder: calls from standard input, two clock feeds, two subscribers and a flood. */
 public class Bridge {
     static final long ONE = Decimals.ONE;
     static final int SINKS = 200;
@@ -46,25 +46,16 @@ public class Bridge {
                 Thread.sleep(5);
             }
         });
-        clients.get("a").subscribe(event -> {
-            switch (event) {
-                case StreamEvent.Listed e -> out.add("stream {\"type\":\"list\",\"shard\":%d,\"position\":%d,\"epoch\":%d,\"accounts\":%s,\"doubtful\":%s}".formatted(e.tag().shard(), e.tag().position(), e.tag().epoch(), json(e.accounts()), json(e.doubtful())));
-                case StreamEvent.Changed e -> {
-                    e.accounts().forEach(a -> out.add("stream {\"type\":\"" + (a.margin().inShortfall() ? "enter" : "leave") + "\"," + json(a).substring(1)));
-                    e.flagged().forEach(a -> out.add("stream {\"type\":\"flag\"," + json(a).substring(1)));
-                }
-                case StreamEvent.Gap e -> out.add("stream {\"type\":\"gap\",\"shard\":" + e.shard() + "}");
-                case StreamEvent.Ended e -> out.add("bad \"the Java stream ended\"");
-                default -> {}
-            }
-        });
+        ShortfallClient subscriber = clients.get("a");
+        subscriber.subscribe(StreamCursor.start(subscriber.cluster()), Consistency.CONFIRMED, event -> print("stream", event));
+        subscriber.subscribe(event -> print("session", event));
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in));
         for (String line; (line = in.readLine()) != null; ) {
             String[] w = line.split(" ");
             ShortfallClient client = clients.get(w[1]);
             CompletableFuture<String> reply = switch (w[2]) {
                 case "fill" -> client.submitAndRead(new Fill(w[3], n(w[4]), w[5], "", w[6], n(w[7]), n(w[8]) * ONE, n(w[9]) * 1_000_000)).thenApply(Bridge::json);
-                case "cash" -> client.submitAndRead(new CashMovement(w[3], n(w[4]), w[5], new BigDecimal(w[6]), "USD")).thenApply(Bridge::json);
+                case "cash" -> client.submitAndRead(new CashMovement(w[3], n(w[4]), w[5], new BigDecimal(w[6]), "USD", n(w[7]) * 1_000_000)).thenApply(Bridge::json);
                 case "execution" -> client.submitAndRead(new Execution(new ExecutionId(w[3], LocalDate.parse(w[4]), w[5], w[6], n(w[8]) > 0 ? Side.BUY : Side.SELL), "", w[7], Math.abs(n(w[8])), n(w[9]) * ONE, n(w[10]) * 1_000_000)).thenApply(Bridge::json);
                 case "list" -> client.shortfalls(0, 1000, Consistency.SESSION).thenApply(Seen::value).thenApply(p -> "{\"accounts\":%s,\"doubtful\":%s}".formatted(json(p.accounts()), json(p.doubtful())));
                 case "override" -> client.submit(override(w[3], n(w[4]) * ONE)).thenApply(Bridge::json);
@@ -82,6 +73,19 @@ public class Bridge {
             reply.whenComplete((text, failure) -> out.add(w[0] + " " + (text != null ? text : String.valueOf(failure).contains("was held up") ? "{\"status\":\"overtaken\"}" : "null")));
         }
         System.exit(0);
+    }
+
+    static void print(String head, StreamEvent event) {
+        switch (event) {
+            case StreamEvent.Listed e -> out.add(head + " {\"type\":\"list\",\"shard\":%d,\"position\":%d,\"epoch\":%d,\"accounts\":%s,\"doubtful\":%s}".formatted(e.tag().shard(), e.tag().position(), e.tag().epoch(), json(e.accounts()), json(e.doubtful())));
+            case StreamEvent.Changed e -> {
+                e.accounts().forEach(a -> out.add(head + " {\"type\":\"" + (a.margin().inShortfall() ? "enter" : "leave") + "\"," + json(a).substring(1)));
+                e.flagged().forEach(a -> out.add(head + " {\"type\":\"flag\"," + json(a).substring(1)));
+            }
+            case StreamEvent.Gap e -> out.add(head + " {\"type\":\"gap\",\"shard\":" + e.shard() + "}");
+            case StreamEvent.Ended e -> out.add("bad \"the Java stream ended\"");
+            default -> {}
+        }
     }
 
     /** Good for a day. It uses reflection because the record of an upgrade compiles this against the old client, which can't say so. */

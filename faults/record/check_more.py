@@ -12,6 +12,10 @@ held = lambda d: ({p["instrument"]: F(p["quantity"]) for p in d["positions"] if 
 figures = lambda a: (F(a["equity"]), F(a["requirement"]), a["incomplete"])
 
 
+def answers_in(e):
+    return e["accounts"] + e["doubtful"] if e["type"] == "list" else [e] if "account" in e else []
+
+
 def rows_as_reads(H):
     """Every answer in a list, export, what-if, question about the past or event, so that all checks of an answer apply to it."""
     rows = []
@@ -22,7 +26,7 @@ def rows_as_reads(H):
         elif d["kind"] == "past": rows.append(reply | call | dict(mode="past", node="-"))
     for who, events in H["streams"].items():
         for e in events:
-            rows += [a | dict(t0=0, t1=INF, mode="stream", who=who) for a in (e["accounts"] + e["doubtful"] if e["type"] == "list" else [e] if "account" in e else []) if a["account"][0] != "P"]
+            rows += [a | dict(t0=0, t1=INF, mode="stream", who=who) for a in answers_in(e) if a["account"][0] != "P"]
     return rows
 
 
@@ -128,6 +132,7 @@ def check(H, expect, count, by_tag):
 
     for beat in H["beats"]: expect("T4: a heartbeat's age and flag agree", beat["stale"] or beat["price_age_ms"] <= 250, beat)
     for (who, events), label in itertools.product(H["streams"].items(), ("live c", "after the dismissal c")):
+        if who == "session" and label == "live c": continue  # A read may have taken it past the export.
         known = {}  # For each shard, the accounts that the subscriber takes for incomplete, and for short.
         export = [a for final in H["finals"] if final["label"] == label for a in final["accounts"]]; ends = {a["shard"]: a["position"] for a in export if label == "live c"}
         last = {s: max((i for i, e in enumerate(events) if e.get("shard") == s and e.get("position", INF) <= p), default=-1) for s, p in ends.items()}
@@ -138,7 +143,7 @@ def check(H, expect, count, by_tag):
                 known[e["shard"]] = ({a["account"] for a in e["accounts"] + e["doubtful"] if a["incomplete"]}, {a["account"] for a in e["accounts"]})
             elif "account" in e and e["shard"] in known:
                 doubtful, short = known[e["shard"]]
-                if e["type"] == "flag": expect("T2 T3: a flag event is a change", (e["account"] in doubtful) != e["incomplete"], who, e["account"], e["position"])
+                if e["type"] == "flag" and who != "session": expect("T2 T3: a flag event is a change", (e["account"] in doubtful) != e["incomplete"], who, e["account"], e["position"])
                 (doubtful.add if e["incomplete"] else doubtful.discard)(e["account"]); (short.add if F(e["equity"]) < F(e["requirement"]) else short.discard)(e["account"])
         for a in (a for a in export if a["account"][0] in "LHTFP" and a["shard"] in known):
             expect("T1 T3 H3: the stream ends on the export's list and flags", (a["account"] in known[a["shard"]][0], a["account"] in known[a["shard"]][1]) == (a["incomplete"], F(a["shortfall"]) > 0), who, label, a)

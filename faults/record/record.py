@@ -51,6 +51,7 @@ def listen():
         head, text = line.split(" ", 1)
         value = json.loads(text)
         if head == "stream": H["streams"].setdefault("java", []).append(value)
+        elif head == "session": H["streams"].setdefault("session", []).append(dict(value, received=now()))
         elif head == "stall": H["stalls"].append((now(), value))
         elif head == "bad": H["bad"].append("J1 J6: " + value)
         else: waiting.pop(head).put(value)
@@ -106,7 +107,7 @@ def ledger(account, r):
         if x < 0.50:
             do("executions" if text else "fills", row, via_java=("execution", source, date, f"E{n}", account, instrument, q, p, ms) if text else ("fill", source, n, account, instrument, q, p, ms), set=(n, trade[2])); live.append(trade)
         elif x < 0.60:
-            do("cash", dict(source=source, sequence=n, account=account, amount=str(q * 10)), via_java=("cash", source, n, account, q * 10), cash=q * 10)
+            do("cash", dict(source=source, sequence=n, account=account, amount=str(q * 10), time=iso(ms / 1000)), via_java=("cash", source, n, account, q * 10, ms), cash=q * 10)
         elif x < 0.78 and live:
             old = live.pop(r.randrange(len(live))); kind, a, stands = amend(old, r.random() < 0.5)
             do(kind, a, set=(old[0], stands))

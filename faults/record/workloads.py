@@ -131,7 +131,7 @@ def operator(R, r):
     seen = {}
     while R.reading:
         status, reply = R.c.call(r.choice(R.c.names), "/v1/doubts?limit=100000&holders=1", timeout=3); time.sleep(0.7)
-        for gap in {d["input"][4:] for d in reply["doubts"] if re.fullmatch(r"gap (reset-\w+|\w+-\d{4}-.*)", d.get("input", ""))} if status == 200 else []:
+        for gap in {d["input"][4:] for d in reply["doubts"] if re.fullmatch(r"gap (reset-[\w:]+|[\w:]+-\d{4}-.*)", d.get("input", ""))} if status == 200 else []:
             if now() - seen.setdefault(gap, now()) > 1:
                 R.H["dismissed"].append(op := dict(gap=gap, t0=now(), t1=None)); del seen[gap]
                 R.post("/v1/dismissals", [dict(gap=gap, operator="ops", reason="the venue's file agrees")], r); op["t1"] = now()
