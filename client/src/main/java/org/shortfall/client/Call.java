@@ -3,6 +3,7 @@ package org.shortfall.client;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Response;
 
 /** A request that waits for its answer. Its {@link ShardRouter} decides when and where it is sent, and keeps the fields. */
@@ -71,6 +72,11 @@ abstract class Call {
 
     /** Whether the response says that an input was not taken, which another copy of the call could make untrue. */
     boolean isRefusedBy(Response response) {
+        return false;
+    }
+
+    /** Whether the failure comes from a node of the previous release, which could not read a field that is new in this one. */
+    boolean wasTooNew(Failure failure) {
         return false;
     }
 

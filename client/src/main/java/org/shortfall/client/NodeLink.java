@@ -51,6 +51,20 @@ final class NodeLink {
         return node;
     }
 
+    /**
+     * Whether the node has failed to read an input of this release on the present connection. Its shard then still follows
+     * the previous version of the rules, and would drop the dispensable fields at any node.
+     */
+    boolean runsPreviousRelease() {
+        return attempt != null && attempt.runsPreviousRelease;
+    }
+
+    void notePreviousRelease() {
+        if (attempt != null) {
+            attempt.runsPreviousRelease = true;
+        }
+    }
+
     /** Its place among the shard's links. */
     int member() {
         return member;
@@ -185,6 +199,7 @@ final class NodeLink {
 
         private long reachedPosition;
         private int introducedIn;
+        private boolean runsPreviousRelease;
 
         Attempt(long startedNs) {
             this.startedNs = startedNs;

@@ -173,6 +173,11 @@ final class ShardRouter {
         if (call == null) {
             return;
         }
+        if (response instanceof Response.Failed(long _, Failure failure) && call.wasTooNew(failure)) {
+            from.notePreviousRelease();
+            onFailure(call, from, Failure.unavailable("this input has a field that needs the shard to be upgraded"));
+            return;
+        }
         if (response instanceof Response.Failed(long _, Failure failure)
                 && failure.cause() == Failure.Cause.UNAVAILABLE) {
             onFailure(call, from, failure);

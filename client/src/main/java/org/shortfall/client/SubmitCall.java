@@ -8,10 +8,12 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Token;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
@@ -75,7 +77,14 @@ final class SubmitCall extends Call {
                 isInLine ? router.oldestInLine() : Request.Submit.UNORDERED,
                 isWholeCall,
                 withAnswers,
-                body));
+                link.runsPreviousRelease() && body instanceof Records records ? records.asIn(Version.PREVIOUS) : body));
+    }
+
+    @Override
+    boolean wasTooNew(Failure failure) {
+        return failure.message().startsWith(Smile.MALFORMED)
+                && body instanceof Records records
+                && !Version.PREVIOUS.has(records.neededVersion());
     }
 
     @Override

@@ -20,6 +20,9 @@ public enum Version {
     /** The latest that this build has. */
     public static final Version CURRENT = V6;
 
+    /** That of the release from which a running cluster can be upgraded node by node. */
+    public static final Version PREVIOUS = V5;
+
     private final int number;
 
     Version(int number) {

@@ -1,9 +1,12 @@
 package org.shortfall.protocol;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Version;
+import org.shortfall.model.VersionedInputs;
 
 /**
  * Inputs other than fills and opening positions.
@@ -36,6 +39,21 @@ public record Records(long requestId, long stamp, boolean toCarry, List<Input> i
 
     public Records turningDown(BitSet rows) {
         return new Records(requestId, stamp, toCarry, inputs, rows);
+    }
+
+    /** The same records without the dispensable fields that this version lacks. */
+    public Records asIn(Version version) {
+        List<Input> fitted =
+                inputs.stream().map(input -> VersionedInputs.asIn(version, input)).toList();
+        return new Records(requestId, stamp, toCarry, fitted, turnedDown);
+    }
+
+    /** The first version whose journals may hold these records as they are. */
+    public Version neededVersion() {
+        return inputs.stream()
+                .map(VersionedInputs::neededBy)
+                .max(Comparator.naturalOrder())
+                .orElse(Version.V1);
     }
 
     @Override

@@ -48,6 +48,9 @@ import org.shortfall.protocol.service.Query;
  * {@link Nullable}.
  */
 public final class Smile {
+    /** How the refusal of an unreadable record begins, in earlier releases too. */
+    public static final String MALFORMED = "a record is malformed: ";
+
     private static final ObjectMapper MAPPER = SmileMapper.builder()
             .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
             .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
@@ -102,7 +105,7 @@ public final class Smile {
                 throw refusal;
             }
             String cause = e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
-            String message = "a record is malformed: " + cause;
+            String message = MALFORMED + cause;
             throw namesSomethingUnknown(e) ? new UnknownFormatException(message) : new InvalidInputException(message);
         }
     }

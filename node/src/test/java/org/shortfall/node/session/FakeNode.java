@@ -17,9 +17,11 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Envelope;
@@ -56,6 +58,7 @@ class FakeNode implements ShardService {
     volatile boolean declining;
     volatile boolean declinesOnce;
     volatile boolean holding;
+    volatile boolean runsPreviousRelease;
 
     /** A held reply is aged as it is released, like one that waited for a leader, and not as it was made. */
     volatile boolean agesOnRelease;
@@ -131,6 +134,10 @@ class FakeNode implements ShardService {
     @Override
     public void submit(
             Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
+        if (runsPreviousRelease && body instanceof Records records && records.neededVersion() == Version.CURRENT) {
+            reply.fail(Failure.invalid("a record is malformed: Unrecognized field"));
+            return;
+        }
         if (declining || declinesOnce) {
             declinesOnce = false;
             declines.incrementAndGet();

@@ -33,6 +33,20 @@ import org.shortfall.model.SettledRange;
 import org.shortfall.model.StatementAdjustment;
 
 class SubmitTest extends WithCluster {
+    /** An upgraded node's gateways add such fields by themselves, and send them to the nodes of every shard. */
+    @Test
+    void aNodeOfThePreviousReleaseIsSentAnInputWithoutItsDispensableFields() {
+        cluster.node("a1").runsPreviousRelease = true;
+        ShortfallClient client = cluster.pinned();
+
+        assertThat(client.submit(Instrument.stock("X", 1).statedAt(1)).join().outcome())
+                .isEqualTo(Outcome.SAVED);
+        assertThat(client.submit(Account.complete(first, Method.RULES, BigDecimal.TEN))
+                        .join()
+                        .outcome())
+                .isEqualTo(Outcome.SAVED);
+    }
+
     @Test
     void aChangeThatMeetsAStallOfItsShardIsStampedAfterAnEarlierOne() throws Exception {
         FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);

@@ -1,9 +1,7 @@
 package org.shortfall.replica.inputs;
 
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Version;
-import org.shortfall.model.VersionedInputs;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Records;
@@ -22,14 +20,7 @@ public final class VersionGate {
         if (active == Version.CURRENT || !active.has(MemberVersions.LEAST) || !(body instanceof Records records)) {
             return body;
         }
-        return new Records(
-                records.requestId(),
-                records.stamp(),
-                records.toCarry(),
-                records.inputs().stream()
-                        .map(input -> VersionedInputs.asIn(active, input))
-                        .toList(),
-                records.turnedDown());
+        return records.asIn(active);
     }
 
     /** Null if the body may be journaled. The caller can send a refused one again once the upgrade has ended. */
@@ -39,11 +30,7 @@ public final class VersionGate {
         }
         Version needed = switch (body) {
             case Carried carried -> carried.version();
-            case Records records ->
-                records.inputs().stream()
-                        .map(VersionedInputs::neededBy)
-                        .max(Comparator.naturalOrder())
-                        .orElse(active);
+            case Records records -> records.neededVersion();
             default -> active;
         };
         return active.has(needed) || MemberVersions.LEAST.has(needed)
