@@ -2,11 +2,29 @@
 
 BASE_PORT is the first port. A cluster takes 12 for each shard, and its proxies 12 more for each shard.
 """
-import hashlib, http.client, itertools, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
+import http.client
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
+
+Json = dict[str, Any]
+Expect = Callable[..., None]  # expect(promise, whether it holds, details to print if not)
+INF = float("inf")
 HERE = Path(__file__).resolve().parent
 ROOT = Path(".").resolve()
 now = time.time
@@ -16,37 +34,48 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 DAY = 86400
 
 
-def java_program():
-    return (os.environ.get("JAVA_HOME") or subprocess.run([ROOT / "bin/java-home"], capture_output=True, text=True).stdout.strip()) + "/bin/java"
+def java_program() -> str:
+    return (
+        os.environ.get("JAVA_HOME")
+        or subprocess.run([ROOT / "bin/java-home"], capture_output=True, text=True).stdout.strip()
+    ) + "/bin/java"
 
 
-def classpath(root):
+def classpath(root: Path) -> str:
     return f"{root}/lib/*" if (root / "lib").is_dir() else f"{root}/cli/target/shortfall.jar:{root}/cli/target/lib/*"
 
 
-def iso(t=None):
+def iso(t: float | None = None) -> str:
     return datetime.fromtimestamp(now() if t is None else t, timezone.utc).isoformat(timespec="microseconds")
 
 
-def seconds_of(text):
+def seconds_of(text: str) -> float:
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
 
 
-def scope(roles):
+def position(token: str, shard: int) -> int:
+    return int(token.split("-")[1 + shard], 36)
+
+
+def scope(roles: Iterable[str]) -> Json:
     """The sources and feeds that a new token must name."""
     return {key: ["*"] for role, key in (("fills", "sources"), ("prices", "feeds")) if role in roles}
 
 
-def is_gap(reason):
+def is_gap(reason: Json) -> bool:
     """A drop copy's gap. It flags every account, so check_fix.check_gaps judges it on all of them."""
-    return reason["flag"] == "incomplete" and reason["reason"] == "rejected_report" and reason.get("input", "").startswith("gap ")
+    return (
+        reason["flag"] == "incomplete"
+        and reason["reason"] == "rejected_report"
+        and reason.get("input", "").startswith("gap ")
+    )
 
 
-def own_flags(answer):
+def own_flags(answer: Json) -> list[Json]:
     return [x for x in answer["reasons"] if x["flag"] == "incomplete" and not is_gap(x)]
 
 
-def until(check, seconds, what):
+def until(check: Callable, seconds: float, what: str) -> Any:
     end = now() + seconds
     while not (value := check()):
         if now() > end:
@@ -55,7 +84,7 @@ def until(check, seconds, what):
     return value
 
 
-def shard_of(name, shards):
+def shard_of(name: str, shards: int) -> int:
     h = 0
     for ch in name:
         h = (31 * h + ord(ch)) & 0xFFFFFFFF
@@ -65,7 +94,15 @@ def shard_of(name, shards):
 
 
 class Cluster:
-    def __init__(self, shards=1, wan=False, opts="", keep=False, before_start=None, first_build=ROOT):
+    def __init__(
+        self,
+        shards: int = 1,
+        wan: bool = False,
+        opts: str = "",
+        keep: bool = False,
+        before_start: Callable | None = None,
+        first_build: Path = ROOT,
+    ) -> None:
         self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
         self.first_build, self.upgraded = first_build, first_build == ROOT
         self.builds = defaultdict(lambda: first_build)  # The build with which each node starts.
@@ -74,10 +111,11 @@ class Cluster:
         self.base = {name: self.port + 4 * i for i, name in enumerate(self.names)}
         self.procs, self.helpers, self.closed, self.local = {}, [], False, threading.local()
 
-    def __enter__(self):
+    def __enter__(self) -> "Cluster":
         for port in range(self.port, self.port + self.shards * (24 if self.wan else 12)):
             with socket.socket() as s:
-                s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1); s.bind(("127.0.0.1", port))  # Fails if the port is taken.
+                s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                s.bind(("127.0.0.1", port))  # Fails if the port is taken.
         self.scratch = Path(tempfile.mkdtemp())
         self.dir = self.scratch / "cluster"
         try:
@@ -96,122 +134,206 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self.closed = True
         for p in [*self.procs.values(), *self.helpers]:
-            p.kill(); p.wait()
+            p.kill()
+            p.wait()
         if not self.keep:
             shutil.rmtree(self.scratch)
 
-    def facts(self, **fields):
+    def facts(self, **fields: object) -> Json:
         """Fields that are new in version 6 of the rules. During an upgrade, clients leave them out until it is active."""
         return fields if self.upgraded else {}
 
-    def helper(self, name, *args):
+    def helper(self, name: str, *args: object) -> subprocess.Popen:
         """Starts one of this folder's Java programs."""
         classes = self.scratch / "classes"
-        subprocess.run([java_program() + "c", "-J-XX:TieredStopAtLevel=1", "-proc:none", "-d", classes, "-cp", classpath(self.first_build), HERE / f"{name}.java"], check=True)
-        p = subprocess.Popen([java_program(), "--enable-native-access=ALL-UNNAMED", "-Xmx600m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=3",
-                              "-cp", f"{classpath(self.first_build)}:{classes}", name, *map(str, args)],
-                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=(self.scratch / f"{name}.log").open("w"), text=True)
+        subprocess.run(
+            [
+                java_program() + "c",
+                "-J-XX:TieredStopAtLevel=1",
+                "-proc:none",
+                "-d",
+                classes,
+                "-cp",
+                classpath(self.first_build),
+                HERE / f"{name}.java",
+            ],
+            check=True,
+        )
+        p = subprocess.Popen(
+            [
+                java_program(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Xmx600m",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=3",
+                "-cp",
+                f"{classpath(self.first_build)}:{classes}",
+                name,
+                *map(str, args),
+            ],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=(self.scratch / f"{name}.log").open("w"),
+            text=True,
+        )
         self.helpers.append(p)
         return p
 
-    def _proxy(self):
+    def _proxy(self) -> None:
         port, args, self.tags = self.port + 12 * self.shards, [], []
         with (self.dir / "cluster.toml").open("a") as toml:
             for name in self.names:
                 for site in sorted(set("abc") - {name[0]}):
-                    toml.write(f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\npeer = '127.0.0.1:{port}'\nclient = '127.0.0.1:{port + 1}'\n")
+                    toml.write(
+                        f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\npeer = '127.0.0.1:{port}'\nclient = '127.0.0.1:{port + 1}'\n"
+                    )
                     for i, kind in enumerate(("peer", "client")):
                         tags = [f"{kind}{name[1]}-{site}{name[0]}", f"{kind}{name[1]}-{name[0]}{site}"]
                         self.tags += tags
-                        args.append(f"{port + i}:{self.base[name] + i}:{17 if 'c' in (site, name[0]) else 1}:{tags[0]}:{tags[1]}")
+                        args.append(
+                            f"{port + i}:{self.base[name] + i}:{17 if 'c' in (site, name[0]) else 1}:{tags[0]}:{tags[1]}"
+                        )
                     port += 2
         self.proxy = self.helper("Proxy", *args)
         self.proxy.stdout.readline()
 
-    def links(self, order, test):
+    def links(self, order: str, test: Callable) -> None:
         """test(kind, shard, from site, to site) chooses directions of links. Proxy.java lists the orders."""
-        self.proxy.stdin.write(" ".join([order, *(t for t in set(self.tags) if test(t[:-4], int(t[-4]), t[-2], t[-1]))]) + "\n")
-        self.proxy.stdin.flush(); self.proxy.stdout.readline()
+        self.proxy.stdin.write(
+            " ".join([order, *(t for t in set(self.tags) if test(t[:-4], int(t[-4]), t[-2], t[-1]))]) + "\n"
+        )
+        self.proxy.stdin.flush()
+        self.proxy.stdout.readline()
 
-    def cut(self, test=lambda kind, shard, src, dst: False):
+    def cut(self, test: Callable = lambda kind, shard, src, dst: False) -> None:
         """Holds every direction that the test names; no argument heals."""
         self.links("hold", test)
 
-    def start(self, name):
+    def start(self, name: str) -> None:
         opts = f"-Xmx768m -Xms512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 {self.opts} {os.environ.get('SHORTFALL_JAVA_OPTS', '')}"
         with (self.scratch / f"{name}.log").open("a") as log:
-            self.procs[name] = subprocess.Popen([self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir], stdout=log, stderr=log,
-                                                env=dict(os.environ, SHORTFALL_JAVA_OPTS=opts, SHORTFALL_NO_BUILD="1"))
+            self.procs[name] = subprocess.Popen(
+                [self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir],
+                stdout=log,
+                stderr=log,
+                env=dict(os.environ, SHORTFALL_JAVA_OPTS=opts, SHORTFALL_NO_BUILD="1"),
+            )
 
-    def kill(self, name, sig=signal.SIGKILL):
-        p = self.procs.pop(name); p.send_signal(sig); p.wait()
+    def kill(self, name: str, sig: int = signal.SIGKILL) -> None:
+        p = self.procs.pop(name)
+        p.send_signal(sig)
+        p.wait()
 
-    def confine(self, name, cores):
+    def confine(self, name: str, cores: set) -> None:
         for task in os.listdir(f"/proc/{self.procs[name].pid}/task"):
-            try: os.sched_setaffinity(int(task), cores)
-            except OSError: pass
+            try:
+                os.sched_setaffinity(int(task), cores)
+            except OSError:
+                pass
 
-    def pause(self, name): self.procs[name].send_signal(signal.SIGSTOP)
-    def resume(self, name): self.procs[name].send_signal(signal.SIGCONT)
-    def log(self, name): return (self.scratch / f"{name}.log").read_text()
+    def pause(self, name: str) -> None:
+        self.procs[name].send_signal(signal.SIGSTOP)
 
-    def metric(self, name, metric):
-        found = re.search(rf"^shortfall_{metric}(\{{.*\}})? (\S+)", str(self.call(name, "/metrics", timeout=1)[1]), re.M)
+    def resume(self, name: str) -> None:
+        self.procs[name].send_signal(signal.SIGCONT)
+
+    def log(self, name: str) -> str:
+        return (self.scratch / f"{name}.log").read_text()
+
+    def metric(self, name: str, metric: str) -> float | None:
+        found = re.search(
+            rf"^shortfall_{metric}(\{{.*\}})? (\S+)", str(self.call(name, "/metrics", timeout=1)[1]), re.M
+        )
         return found and float(found[2])
 
-    def leader(self, shard):
+    def leader(self, shard: int) -> str:
         return next((n for n in self.names if n[1] == str(shard) and self.metric(n, "leader")), f"a{shard}")
 
-    def ready(self, names=None, seconds=90):
+    def ready(self, names: list[str] | None = None, seconds: float = 90) -> None:
         for name in names or list(self.procs):
             until(lambda: self.call(name, "/readyz")[0] == 200, seconds, f"{name} is not ready")
 
-    def cli(self, *args):
-        return subprocess.run([(ROOT if self.upgraded else self.first_build) / "bin/shortfall", *map(str, args)], capture_output=True, text=True,
-                              env=dict(os.environ, SHORTFALL_CLUSTER=str(self.dir), SHORTFALL_NO_BUILD="1", SHORTFALL_JAVA_OPTS="-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3"))
+    def cli(self, *args: object) -> subprocess.CompletedProcess:
+        return subprocess.run(
+            [(ROOT if self.upgraded else self.first_build) / "bin/shortfall", *map(str, args)],
+            capture_output=True,
+            text=True,
+            env=dict(
+                os.environ,
+                SHORTFALL_CLUSTER=str(self.dir),
+                SHORTFALL_NO_BUILD="1",
+                SHORTFALL_JAVA_OPTS="-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3",
+            ),
+        )
 
-    def call(self, node, path, body=None, timeout=8, method=None, secret=None):
+    def call(
+        self,
+        node: str,
+        path: str,
+        body: Json | list[Json] | None = None,
+        timeout: float = 8,
+        method: str | None = None,
+        secret: str | None = None,
+    ) -> tuple[int, Any]:
         """(status, reply); the status is 0 if the node did not answer. A caller that gives up closes its connection."""
         kept = self.local.__dict__.setdefault("kept", {})
         conn, owner, at = kept.pop(node, (None, None, 0))
-        if conn and (owner is not self.procs.get(node) or now() - at > 20): conn.close(); conn = None
-        owner, conn = self.procs.get(node), conn or http.client.HTTPConnection("127.0.0.1", self.base[node] + 2, timeout=timeout)
+        if conn and (owner is not self.procs.get(node) or now() - at > 20):
+            conn.close()
+            conn = None
+        owner, conn = self.procs.get(node), conn or http.client.HTTPConnection(
+            "127.0.0.1", self.base[node] + 2, timeout=timeout
+        )
         try:
-            if conn.sock: conn.sock.settimeout(timeout)
-            conn.request(method or ("GET" if body is None else "POST"), path, None if body is None else json.dumps(body).encode(),
-                         {"Authorization": "Bearer " + (secret or self.secret)})
-            reply = conn.getresponse(); text = reply.read().decode()
-            if not reply.will_close: kept[node] = (conn, owner, now())
+            if conn.sock:
+                conn.sock.settimeout(timeout)
+            conn.request(
+                method or ("GET" if body is None else "POST"),
+                path,
+                None if body is None else json.dumps(body).encode(),
+                {"Authorization": "Bearer " + (secret or self.secret)},
+            )
+            reply = conn.getresponse()
+            text = reply.read().decode()
+            if not reply.will_close:
+                kept[node] = (conn, owner, now())
             return reply.status, json.loads(text) if text[:1] == "{" else text
         except (OSError, http.client.HTTPException) as e:
             conn.close()
             return 0, repr(e)
 
-    def post(self, kind, rows, node="a1"):
+    def post(self, kind: str, rows: list[Json], node: str = "a1") -> list[str]:
         status, reply = until(lambda: (r := self.call(node, "/v1/" + kind, rows))[0] not in (0, 503) and r, 60, kind)
         assert status == 200, (kind, status, reply)
         return [r["status"] for r in reply["results"]]
 
-    def get(self, path, node="a1"):
+    def get(self, path: str, node: str = "a1") -> Json:
         return until(lambda: (r := self.call(node, path))[0] == 200 and r[1], 30, path)
 
-    def account_in(self, shard, stem):
+    def account_in(self, shard: int, stem: str) -> str:
         return next(n for i in itertools.count() if shard_of(n := f"{stem}{i}", self.shards) == shard)
 
-    def issue(self, name, *roles):
+    def issue(self, name: str, *roles: str) -> str:
         for n in itertools.count():
             status, reply = self.call("a1", "/v1/tokens", dict(name=f"{name}{n}", roles=roles, **scope(roles)))
-            if status == 200: return reply["secret"]
+            if status == 200:
+                return reply["secret"]
             assert n < 20, reply
 
-    def start_feed(self, prices, feed="main"):
+    def start_feed(self, prices: dict, feed: str = "main") -> None:
         """Gives each site an image of the prices, which the caller may change, every 30 ms."""
-        def run(site):
+
+        def run(site: str) -> None:
             for sequence in itertools.takewhile(lambda _: not self.closed, itertools.count(1)):
-                at = iso(now() - 0.002); rows = [dict(instrument=i, price=str(p), time=at) for i, p in list(prices.items())]
-                self.call(site + "1", "/v1/prices", dict(feed=feed, sequence=sequence, image=True, time=at, ticks=rows), 0.3); time.sleep(0.03)
+                at = iso(now() - 0.002)
+                rows = [dict(instrument=i, price=str(p), time=at) for i, p in list(prices.items())]
+                self.call(
+                    site + "1", "/v1/prices", dict(feed=feed, sequence=sequence, image=True, time=at, ticks=rows), 0.3
+                )
+                time.sleep(0.03)
+
         for site in "abc":
             threading.Thread(target=run, args=(site,), daemon=True).start()
