@@ -122,7 +122,8 @@ class Desk:
         self.post("accounts", dict(account=account, cash=str(cash), as_of=as_of, complete=not held))
         if held:
             self.post(
-                "positions", *[dict(account=account, instrument=k, quantity=v, as_of=as_of, complete=True) for k, v in held.items()]
+                "positions",
+                *[dict(account=account, instrument=k, quantity=v, as_of=as_of, complete=True) for k, v in held.items()]
             )
 
     def stocks(self, time=None, **prices):

@@ -43,8 +43,9 @@ public record Records(long requestId, long stamp, boolean toCarry, List<Input> i
 
     /** The same records without the dispensable fields that this version lacks. */
     public Records asIn(Version version) {
-        List<Input> fitted =
-                inputs.stream().map(input -> VersionedInputs.asIn(version, input)).toList();
+        List<Input> fitted = inputs.stream()
+                .map(input -> VersionedInputs.asIn(version, input))
+                .toList();
         return new Records(requestId, stamp, toCarry, fitted, turnedDown);
     }
 
