@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.bench.Bench;
@@ -129,6 +130,22 @@ class BenchTest {
             }
             shortfall(0, bench + " --day terms");
             assertThat(shortfall(1, bench)).contains("load a new cluster");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--vectors none,no-vectors", "--long-chains,long-chains", "--grouped-stocks,grouped-stocks"})
+    void aBookWithOtherInstrumentsIsCheckedThroughACrash(String option, String name) throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(cluster(1))) {
+            String book = " --scale " + BOOK.scale() + " --cluster "
+                    + cluster.folder().path();
+
+            assertThat(shortfall(0, "bench --seconds 3 --warm-up 0 --day crash " + option + book))
+                    .contains("Instruments: " + name + ".", "Wrong: 0.");
+            assertThat(shortfall(
+                            1, "bench --site a --start-at " + (Instant.now().getEpochSecond() + 60) + book))
+                    .as("the standard book is not taken for this one")
+                    .contains("does not hold this book");
         }
     }
 

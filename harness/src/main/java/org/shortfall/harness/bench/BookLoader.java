@@ -99,7 +99,7 @@ public final class BookLoader {
         try (ShortfallClient client = ShortfallClient.open(options)) {
             if (!isLoaded(client)) {
                 throw new InvalidInputException(
-                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide and --tidy");
+                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide, --tidy, --vectors, --long-chains and --grouped-stocks");
             }
         }
     }
@@ -116,7 +116,8 @@ public final class BookLoader {
     private String marker() {
         BookShape shape = workload.shape();
         return MARKER_START + shape.scale() + "-seed-" + shape.seed() + (shape.wide() ? "-wide" : "")
-                + (shape.untidy() ? "-untidy" : "") + (shape.share() > 1 ? "-share-" + shape.share() : "");
+                + (shape.untidy() ? "-untidy" : "") + (shape.share() > 1 ? "-share-" + shape.share() : "")
+                + shape.market().differences().stream().map(name -> "-" + name).collect(Collectors.joining());
     }
 
     private boolean isLoaded(ShortfallClient client) {

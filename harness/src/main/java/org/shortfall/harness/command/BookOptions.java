@@ -2,6 +2,7 @@ package org.shortfall.harness.command;
 
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.MarketShape;
 import org.shortfall.model.Limits;
 import picocli.CommandLine.Option;
 
@@ -37,7 +38,29 @@ final class BookOptions {
                     "One shard's share of --scale, as one of N: its accounts and fills, and all of the instruments and ticks.")
     private int share = 1;
 
+    @Option(
+            names = "--vectors",
+            paramLabel = "WHICH",
+            description =
+                    "The options whose risk vectors are supplied: stocks (those on stocks; the default) or none. The cluster prices the rest.")
+    private Vectors vectors = Vectors.STOCKS;
+
+    @Option(
+            names = "--long-chains",
+            description = "Put the options on a few underlyings, with hundreds of series each.")
+    private boolean longChains;
+
+    @Option(names = "--grouped-stocks", description = "Put every stock in a group, within which gains offset losses.")
+    private boolean groupedStocks;
+
+    enum Vectors {
+        STOCKS,
+        NONE
+    }
+
     BookShape shape() {
-        return new BookShape(scale, seed, wide, !tidy, (int) Limits.whole("--share", share, 1, Integer.MAX_VALUE));
+        MarketShape market = new MarketShape(vectors == Vectors.NONE, longChains, groupedStocks);
+        return new BookShape(
+                scale, seed, wide, !tidy, (int) Limits.whole("--share", share, 1, Integer.MAX_VALUE), market);
     }
 }

@@ -38,6 +38,9 @@ public final class ReportText {
         if (book.untidy()) {
             text.traffic(book, report.traffic());
         }
+        if (!book.market().differences().isEmpty()) {
+            text.line("Instruments: %s.", String.join(", ", book.market().differences()));
+        }
         if (report.run().route() != FillRoute.NUMBERED) {
             text.lines.add(report.run().route().description());
         }

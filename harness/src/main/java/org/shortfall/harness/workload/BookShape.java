@@ -1,5 +1,6 @@
 package org.shortfall.harness.workload;
 
+import java.util.Objects;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 
@@ -14,7 +15,7 @@ import org.shortfall.model.Limits;
  * @param share 1 for the whole book. Otherwise it is the part of one shard among so many, the one with the largest account:
  *     its own accounts, fills and reads, and all of the instruments and ticks
  */
-public record BookShape(double scale, long seed, boolean wide, boolean untidy, int share) {
+public record BookShape(double scale, long seed, boolean wide, boolean untidy, int share, MarketShape market) {
     public BookShape {
         if (!(scale >= 0.001 && scale <= 10)) {
             throw new InvalidInputException("scale " + scale + " is outside 0.001 to 10");
@@ -23,6 +24,17 @@ public record BookShape(double scale, long seed, boolean wide, boolean untidy, i
         share = Math.max(1, share);
         // A smaller share would be over half the largest account, or smaller than the smallest book.
         Limits.whole("--share at this scale", share, 1, (long) Math.min(15 * Math.max(1, scale), scale / 0.001));
+        // The notes of runs by release 0.5 and earlier have none.
+        market = Objects.requireNonNullElse(market, MarketShape.STANDARD);
+        if (!untidy && (market.longChains() || market.groupedStocks())) {
+            throw new InvalidInputException(
+                    "the tidy book has no chains or groups: leave out --tidy to use --long-chains or --grouped-stocks");
+        }
+    }
+
+    /** With the standard instruments. */
+    public BookShape(double scale, long seed, boolean wide, boolean untidy, int share) {
+        this(scale, seed, wide, untidy, share, MarketShape.STANDARD);
     }
 
     /** The whole book. */

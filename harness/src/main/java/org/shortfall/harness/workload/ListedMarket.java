@@ -11,7 +11,7 @@ import org.shortfall.model.SettlementTime;
  * How the untidy book's instruments belong together. Options come in {@link ChainSeries chains} on stocks, indexes and
  * futures. Each index has two funds in its class, and five indexes make a group. Four months of a future make a class.
  */
-record ListedMarket(Range stocks, Range futures, Range indexes, Range options, Dice dice) {
+record ListedMarket(Range stocks, Range futures, Range indexes, Range options, MarketShape market, Dice dice) {
     /**
      * The first of this month. An option has either two to eight months to run from then, or over eighteen. So none expires
      * or loses its loan value within a month of loading, and no figure depends on the date.
@@ -25,6 +25,11 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, D
     private static final int FUNDS_PER_INDEX = 2;
     private static final int INDEXES_PER_GROUP = 5;
     private static final long GROUP_OFFSET = 90_000_000;
+    private static final int SECTORS = 11;
+    private static final long SECTOR_OFFSET = 50_000_000;
+
+    /** With long chains, an underlying has at least this many chains, each with strikes and expiries of its own. */
+    private static final int CHAINS_IN_LONG_CHAIN = 50;
 
     /** Only the whole ones. */
     int chains() {
@@ -33,7 +38,12 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, D
 
     /** The stocks from the first on that have a {@link #chainOn chain of their own}. */
     int optionableStocks() {
-        return Math.ceilDiv(chains(), 2);
+        return Math.ceilDiv(leadingChains(), 2);
+    }
+
+    /** How many chains, from the first on, choose an underlying. With long chains the later ones repeat those choices. */
+    private int leadingChains() {
+        return market.longChains() ? Math.max(1, chains() / CHAINS_IN_LONG_CHAIN) : chains();
     }
 
     static int chainOn(int stock) {
@@ -42,8 +52,9 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, D
 
     /** The odd chains are further expiries of popular stocks, or on an index or a future. */
     int underlyingOf(int option) {
-        int chain = chainOf(option);
-        double rank = (chain + 1.0) / (chains() + 1) * dice.fork("underlying").uniform(chain);
+        int chain = market.longChains() ? chainOf(option) % leadingChains() : chainOf(option);
+        double rank =
+                (chain + 1.0) / (leadingChains() + 1) * dice.fork("underlying").uniform(chain);
         if (chain % 2 == 0) {
             return chain / 2;
         }
@@ -103,9 +114,17 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, D
             String group = "GROUP" + (instrument - indexes.first()) / INDEXES_PER_GROUP;
             return new RiskTerms(null, group, GROUP_OFFSET, null, null, null, null);
         }
+        // A fund is in its index's class, and so in its group already.
+        if (market.groupedStocks() && stocks.holds(instrument) && !isBroad(instrument)) {
+            return inSector(instrument, SECTOR_OFFSET);
+        }
         RiskTerms risk = isBroad(instrument) ? RiskTerms.ofClass(leaderName) : RiskTerms.NONE;
         boolean isIndexOption = options.holds(instrument) && indexes.holds(underlyingOf(instrument));
         return isIndexOption ? risk.then(RiskTerms.ofSettlement(SettlementTime.PM)) : risk;
+    }
+
+    static RiskTerms inSector(int stock, long offset) {
+        return new RiskTerms(null, "SECTOR" + stock % SECTORS, offset, null, null, null, null);
     }
 
     private int chainOf(int option) {

@@ -38,7 +38,6 @@ public final class TermsDay {
     private static final int EXPIRIES = 10_000;
 
     private static final int NEW_SHARES = 2;
-    private static final int GROUPS = 11;
     private static final long GROUP_OFFSET = Decimals.ONE / 10;
     private static final long RATE_RISE = Decimals.ONE / 100;
     private static final long HOUSE_MULTIPLIER = Decimals.ONE * 11 / 10;
@@ -217,7 +216,7 @@ public final class TermsDay {
     private InstrumentChange changeOf(int stock) {
         String name = instruments.name(stock);
         Rates old = instruments.definition(stock).rates();
-        RiskTerms sector = new RiskTerms(null, "SECTOR" + stock % GROUPS, GROUP_OFFSET, null, null, null, null);
+        RiskTerms sector = ListedMarket.inSector(stock, GROUP_OFFSET);
         return InstrumentChange.ofRates(name, RatesChange.of(old.longRate() + RATE_RISE, old.shortRate() + RATE_RISE))
                 .then(InstrumentChange.ofRisk(name, sector));
     }

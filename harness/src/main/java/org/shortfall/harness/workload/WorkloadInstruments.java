@@ -49,6 +49,7 @@ public final class WorkloadInstruments {
     final @Nullable ListedMarket listed;
 
     private final int feeds;
+    private final boolean suppliesVectors;
     private final BitSet silent = new BitSet();
     private final Dice dice;
     private final String[] names;
@@ -66,8 +67,9 @@ public final class WorkloadInstruments {
         options = new Range(indexes.end(), count - indexes.end() - shape.probes());
         probes = new Range(options.end(), shape.probes());
         feeds = shape.feeds();
+        suppliesVectors = !shape.market().noVectors();
         dice = shape.dice("market");
-        listed = shape.untidy() ? new ListedMarket(stocks, futures, indexes, options, dice) : null;
+        listed = shape.untidy() ? new ListedMarket(stocks, futures, indexes, options, shape.market(), dice) : null;
         names = new String[count];
         leaders = new int[count];
         quotes = new OptionQuote[listed == null ? 0 : count];
@@ -247,9 +249,9 @@ public final class WorkloadInstruments {
         return IntStream.range(options.first(), options.end()).boxed().flatMap(this::scenarios);
     }
 
-    /** None unless it is an option on an ordinary stock. The cluster prices the others itself. */
+    /** None unless the book supplies vectors and this is an option on an ordinary stock. The cluster prices the others itself. */
     public Stream<Scenarios> scenarios(int instrument) {
-        return options.holds(instrument) && stocks.holds(leaders[instrument])
+        return suppliesVectors && options.holds(instrument) && stocks.holds(leaders[instrument])
                 ? Stream.of(scenariosOf(instrument))
                 : Stream.empty();
     }
