@@ -7,6 +7,8 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.harness.results.NodeReading;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.Schedule;
 
 /**
  * What one node used in one step, by its own status.
@@ -15,6 +17,7 @@ import org.shortfall.harness.results.NodeReading;
  * @param clockOffsetMs how far its clock was ahead of the nodes' median, before or after the run
  * @param fillCpuNs all that the ledger's thread and workers used other than for epochs, so reads too, for each input
  * @param epochCpuMs what they used for each epoch. Each of these is null if it could not be measured
+ * @param crashEpochCpuMs the same for the second in which prices crash. It is null on other days and in other steps
  * @param farBytesPerS what it sent to each peer over a far link
  */
 public record NodeFigures(
@@ -23,6 +26,7 @@ public record NodeFigures(
         @Nullable Double clockOffsetMs,
         @Nullable Long fillCpuNs,
         @Nullable Double epochCpuMs,
+        @Nullable Double crashEpochCpuMs,
         long firstResidentMib,
         long lastResidentMib,
         long peakResidentMib,
@@ -31,7 +35,7 @@ public record NodeFigures(
     private static final double MOST_STOLEN_SHARE = 0.05;
     private static final double MOST_CLOCK_OFFSET_MS = 10;
 
-    static NodeFigures of(List<NodeReading> readings, @Nullable Long clockOffsetNs) {
+    static NodeFigures of(List<NodeReading> readings, Schedule schedule, @Nullable Long clockOffsetNs) {
         long epochs = growth(readings, NodeReading::epoch);
         long inputs = growth(readings, NodeReading::position) - epochs;
         long epochNs = growth(readings, counter("epoch_cpu_ns"));
@@ -42,12 +46,22 @@ public record NodeFigures(
                 hostMs == 0 ? null : Math.round(1e4 * countersPerS.getOrDefault("host_stolen_ms", 0L) / hostMs) / 1e4,
                 clockOffsetNs == null ? null : Math.round(clockOffsetNs / 1e4) / 100.0,
                 inputs == 0 ? null : (growth(readings, counter("ledger_cpu_ns")) - epochNs) / inputs,
-                epochs == 0 ? null : Math.round(epochNs / 1e4 / epochs) / 100.0,
+                epochCpuMs(readings),
+                schedule.day() == Day.CRASH
+                        ? epochCpuMs(readings.stream()
+                                .filter(RunSpan.ofEvent(schedule)::holds)
+                                .toList())
+                        : null,
                 readings.getFirst().residentBytes() >> 20,
                 readings.getLast().residentBytes() >> 20,
                 readings.stream().mapToLong(NodeReading::residentBytes).max().orElseThrow() >> 20,
                 rates(readings, NodeReading::farBytesSent),
                 countersPerS);
+    }
+
+    private static @Nullable Double epochCpuMs(List<NodeReading> readings) {
+        long epochs = growth(readings, NodeReading::epoch);
+        return epochs == 0 ? null : Math.round(growth(readings, counter("epoch_cpu_ns")) / 1e4 / epochs) / 100.0;
     }
 
     /** Whether its machine, and not the product, may explain a bad figure. */

@@ -111,9 +111,12 @@ public final class ReportText {
                 "  node %s: %.2f cores, %,d to %,d MiB (peak %,d)%s",
                 name, node.cores(), node.firstResidentMib(), node.lastResidentMib(), node.peakResidentMib(), sent);
         line(
-                "    CPU for a fill %s, for an epoch %s; stolen %s; clock %s%s",
+                "    CPU for a fill %s, for an epoch %s%s; stolen %s; clock %s%s",
                 figure("%,d ns", node.fillCpuNs()),
                 figure("%.2f ms", node.epochCpuMs()),
+                node.crashEpochCpuMs() == null
+                        ? ""
+                        : figure(" (%.2f ms in the crash's second)", node.crashEpochCpuMs()),
                 figure("%.1f%%", node.stolenShare() == null ? null : 100 * node.stolenShare()),
                 figure("%+.1f ms", node.clockOffsetMs()),
                 node.wasDisturbed() ? "; disturbed" : "");

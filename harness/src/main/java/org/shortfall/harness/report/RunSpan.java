@@ -12,6 +12,11 @@ record RunSpan(long fromNs, long toNs) {
         return new RunSpan(fromS * Schedule.NS_PER_S, (fromS + schedule.stepLengthS()) * Schedule.NS_PER_S);
     }
 
+    /** The second of the day's event, such as a crash. */
+    static RunSpan ofEvent(Schedule schedule) {
+        return new RunSpan(schedule.eventS() * Schedule.NS_PER_S, (schedule.eventS() + 1) * Schedule.NS_PER_S);
+    }
+
     static double seconds(long timeNs) {
         return Math.round(timeNs / 1e6) / 1e3;
     }

@@ -45,7 +45,11 @@ public record StepFigures(
         readings.stream()
                 .collect(Collectors.groupingBy(NodeReading::node))
                 .forEach((node, own) -> nodes.put(
-                        node, NodeFigures.of(own, results.clockOffsetsNs().get(node))));
+                        node,
+                        NodeFigures.of(
+                                own,
+                                results.run().schedule(),
+                                results.clockOffsetsNs().get(node))));
         String leaderSite = leaderAmong(sites.keySet(), readings);
         SiteFigures leading = leaderSite == null ? null : sites.get(leaderSite);
         return new StepFigures(

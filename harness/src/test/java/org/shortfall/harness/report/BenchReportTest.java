@@ -151,6 +151,39 @@ class BenchReportTest {
         assertThat(ReportText.of(ofOneNode(0, -11))).contains("clock -11.0 ms; disturbed", "Disturbed: yes");
     }
 
+    /** Four seconds of ten epochs. They take 5 ms each, and 45 ms in the third second, which is that of the day's event. */
+    private static BenchReport ofCostlyThirdSecond(Day day) {
+        Schedule schedule = new Schedule(1, day, true, 0, 4, List.of(SHAPE.peak()));
+        List<NodeReading> readings = LongStream.rangeClosed(0, 4)
+                .mapToObj(second -> new NodeReading(
+                        (second * 1_000 + 1) * MS,
+                        "a1",
+                        "a",
+                        1,
+                        true,
+                        1,
+                        true,
+                        second * 10,
+                        second * 10,
+                        0,
+                        Map.of(),
+                        Map.of("epoch_cpu_ns", (second * 50 + (second >= 3 ? 400 : 0)) * MS)))
+                .toList();
+        return BenchReport.of(Results.of(
+                new Run(SHAPE, schedule, 1_000), new TrafficShare("a", 1, 1), Meter.of(schedule), readings, Map.of()));
+    }
+
+    @Test
+    void givesAnEpochsCostInTheCrashsOwnSecondBesideTheMean() {
+        BenchReport crash = ofCostlyThirdSecond(Day.CRASH);
+        assertThat(ResultFiles.text(crash)).contains("\"epoch_cpu_ms\":15.0", "\"crash_epoch_cpu_ms\":45.0");
+        assertThat(ReportText.of(crash)).contains("for an epoch 15.00 ms (45.00 ms in the crash's second);");
+
+        BenchReport calm = ofCostlyThirdSecond(Day.PEAK);
+        assertThat(ResultFiles.text(calm)).contains("\"crash_epoch_cpu_ms\":null");
+        assertThat(ReportText.of(calm)).contains("for an epoch 15.00 ms;");
+    }
+
     @Test
     void sitesThatDifferAtOneTagAreWrong() {
         BenchReport report = BenchReport.of(Results.merge(everyPart("5.01")).with(CLEAN));
