@@ -143,8 +143,8 @@ final class Dispatcher {
     private void submit(Input input, Sending sending, boolean withAnswers, Handler<Ack> handler, int index) {
         Subject subject = input instanceof Trade ? null : Subject.of(input);
         if (subject != null) {
-            Handler<Ack> watched = races.watch(subject, sending, handler, again -> {
-                submit(input, new Sending(sending.caller, 1), withAnswers, handler, again);
+            Handler<Ack> watched = races.watch(subject, input, sending, handler, (again, row) -> {
+                submit(again, new Sending(sending.caller, 1), withAnswers, handler, row);
                 batchers.forEach(Batcher::endOfCaller);
             });
             batcherOf(input).submit(input, sending, true, withAnswers, watched, index);

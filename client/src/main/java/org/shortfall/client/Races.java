@@ -1,8 +1,11 @@
 package org.shortfall.client;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import org.shortfall.model.Input;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Subject;
 import org.shortfall.protocol.StampRequest;
 
@@ -14,8 +17,8 @@ final class Races {
     /** This client's latest input for each subject, while it is in flight. An earlier one must not go again. */
     private final Map<Subject, Handler<Ack>> latest = new HashMap<>();
 
-    /** Stands between an input and its handler. {@code again} sends the input anew, given its index. */
-    Handler<Ack> watch(Subject subject, Sending sending, Handler<Ack> handler, IntConsumer again) {
+    /** Stands between an input and its handler. {@code again} sends an input anew in a call of its own, given its index. */
+    Handler<Ack> watch(Subject subject, Input input, Sending sending, Handler<Ack> handler, ObjIntConsumer<Input> again) {
         Handler<Ack> watcher = new Handler<>() {
             @Override
             public void onResult(int index, Ack ack) {
@@ -23,7 +26,8 @@ final class Races {
                 if (!ack.reason().equals(StampRequest.OVERTAKEN)) {
                     handler.onResult(index, ack);
                 } else if (isLatest && !sending.isHeldUp(System.nanoTime())) {
-                    again.accept(index);
+                    // A node would take an undated row of a longer call for an edit, now that it comes alone.
+                    again.accept(sending.inputs == 1 ? input : Stated.asRows(List.of(input)).getFirst(), index);
                 } else {
                     handler.onFailure(
                             index,
