@@ -1,7 +1,17 @@
 package org.shortfall.node.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.node.order.SmallWeeks.FRIDAY;
+import static org.shortfall.node.order.SmallWeeks.THURSDAY;
+import static org.shortfall.node.order.SmallWeeks.TUESDAY;
+import static org.shortfall.node.order.SmallWeeks.WEDNESDAY;
+import static org.shortfall.node.order.SmallWeeks.late;
+import static org.shortfall.node.order.SmallWeeks.opening;
+import static org.shortfall.node.order.SmallWeeks.purchase;
+import static org.shortfall.node.order.SmallWeeks.statement;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +38,26 @@ class RareWeeksTest {
                     "a dividend is missing until its pay date if the shares came and went between statements, and nobody sent them",
             withExceptions = AssertionError.class)
     void sharesThatWereNeverSeenAreOwedTheirDividend() {
-        assertThat(AnyOrderTest.run(-303085).failures()).isEmpty();
+        assertThat(roundTripAroundADividend(Map.of(TUESDAY + " trade", List.of(), THURSDAY + " trade", List.of())))
+                .extracting(Verdict::kind)
+                .doesNotContain(Verdict.Kind.WRONG);
+    }
+
+    @Test
+    void theyGetItIfTheirTradesAreSent() {
+        assertThat(roundTripAroundADividend(Map.of())).extracting(Verdict::kind).containsOnly(Verdict.Kind.RIGHT);
+    }
+
+    /** Friday's statement comes before the pay date, and shows only what the two trades did to the cash. */
+    private static List<Verdict> roundTripAroundADividend(Map<String, List<Integer>> arrivals) {
+        Week week = late(
+                List.of(),
+                opening("AAA"),
+                purchase(TUESDAY, "BBB", 25),
+                new Event.Dividend(WEDNESDAY, "BBB", 13, 5),
+                purchase(THURSDAY, "BBB", -25),
+                statement(FRIDAY));
+        return Verdict.of(new Run(week.withDelivery(arrivals, List.of())), new Run(week));
     }
 
     @Test
