@@ -36,6 +36,12 @@ If the amount always covers all of them, the unpaid part is a simple proportion.
 - Accruals were dropped after 90 days, but Japanese and Korean dividends are paid later than that. The horizon now grows with the longest wait that any dividend has stated.
 - A price of 0 was exempt from the check of settlements. For an index option that is the same 2% error, so it needs the fixing too when it is near the money.
 
-## What is left
+## Second reading
 
-`StatedCharges` still takes a statement's only cash break for a late commission of exactly that amount. The balance equals the custodian's either way.
+A second reader, a model, checked the change and its tests.
+
+- **One match by amount was left.** `StatedCharges` took a statement's only cash break for a late commission of exactly that amount. If the break was other money, the commission was missing with no flag.
+  From version 6 any cash break since the trade flags `charge_after_statement`, as every other amount already did. Three cases of `LateChargesAndBustsTest` now expect the flag, and one keeps version 5's rule.
+- **Wide seed -11536 of `AnyOrderTest` cannot be fixed.** 25 shares are bought before an ex time and sold after it, neither trade is sent, and the statement shows a cash break of 3.00 before the pay date.
+  An unsent fee of 3.00 gives the same inputs. `RareWeeksTest` now scripts that week as its expected failure, in place of a seed that any change to the generator could move, and shows that it ends right when the trades are sent.
+- **No changed test was loosened.** Those that now run under version 5 pin the matching by amount, and `MoneyByFieldsTest` covers the rule that replaces it. The model of a week now loses more cash than it did.

@@ -74,7 +74,7 @@ class LateChargesAndBustsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 0, -500, false", "false, 0, -500, false", "true, -500, -500, false", "true, -700, -700, true"})
+    @CsvSource({"true, 0, -500, false", "false, 0, -500, false", "true, -500, -500, true", "true, -700, -700, true"})
     void chargesAfterAStatementAreTakenUnlessItsBreakMayHaveThem(
             boolean withCash, long change, long equity, boolean flagged) {
         Desk desk = deskWithTrades();
@@ -88,11 +88,24 @@ class LateChargesAndBustsTest {
     }
 
     @Test
-    void oneBreakStandsForOneTradesChargesAndALaterStatementEndsTheDoubt() {
+    void version5TookABreakOfTheirAmountForThem() {
+        Desk desk = deskWithTrades(Version.V5);
+        reconcile(desk, 95, true, -500);
+
+        desk.send(commission("one", 500));
+        assertThat(desk.equity("A")).isEqualByComparingTo("-500");
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+
+        desk.send(commission("two", 500));
+        assertThat(desk.rig.margin("A").incomplete()).isTrue();
+    }
+
+    @Test
+    void onlyAStatementFromAfterTheChargesCameEndsTheDoubt() {
         Desk desk = deskWithTrades();
         reconcile(desk, 95, true, -500);
 
-        desk.rig.apply(commission("one", 500), commission("two", 500));
+        desk.rig.apply(commission("one", 500));
         reconcile(desk, 96, true, 0);
         desk.restart();
         assertThat(desk.rig.margin("A").reasons())
@@ -127,11 +140,17 @@ class LateChargesAndBustsTest {
         desk.send(commission("fix", 800));
 
         assertThat(desk.equity("A")).isEqualByComparingTo("-800");
-        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        assertThat(desk.rig.margin("A").reasons())
+                .extracting(reason -> reason.cause().label())
+                .containsExactly("charge_after_statement");
     }
 
     private static Desk deskWithTrades() {
-        Desk desk = new Desk(STOCK);
+        return deskWithTrades(Version.CURRENT);
+    }
+
+    private static Desk deskWithTrades(Version version) {
+        Desk desk = new Desk(version, STOCK);
         desk.clock(100);
         desk.rig.apply(CutOff.ofOpening("A", Desk.SECOND), ACCOUNT, trade("one"), trade("two"));
         return desk;

@@ -24,14 +24,9 @@ public record StatedCharges(Sections state) {
             state.cutOffs.pastChanged(account, state.progress.position());
             return true;
         }
-        CashBreak first = since.getFirst();
-        if (since.size() == 1 && first.isOf(cash)) {
-            // Another trade's charges may be just as large, and the break can't stand for both.
-            if (state.versions.has(RuleChange.PAY_DATES)) {
-                state.history.forgetAmount(account, first);
-            } else {
-                new StatedMoney(state).explain(account, first, currencyId);
-            }
+        // Up to version 5, a single break of the same amount was taken to be these charges.
+        if (!state.versions.has(RuleChange.CHARGES_MATCH_NO_BREAK) && since.size() == 1 && since.getFirst().isOf(cash)) {
+            new StatedMoney(state).explain(account, since.getFirst(), currencyId);
         } else {
             state.history.setAmended(account, state.postings.presentNs());
             state.doubts.raise(
