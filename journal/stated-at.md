@@ -56,3 +56,18 @@ appears was rejected: the first would be saved and the rest of its file refused.
 
 - Comparing a vector with the stored one assumed that whatever has gains is an option. An option that has become a stock keeps its gains, and the random journals stopped a replica on that at once.
 - A row under a bought stock's name resolves to the buyer. Without a check of its own, it would have renewed the buyer's times.
+
+## Second reading
+
+A second reader, a model, checked the change and its tests. Each of these faults had a failing test before its fix.
+
+- **A row that lost a race became an edit.** The client resends such a row in a call of its own, so the node dated an undated row of a longer call as a new edit. `Races` now marks it as a row (`RacesTest`).
+- **Index options from before the upgrade were no longer checked.** Version 5 refused a second series beside an option with no `settles`, and version 6 took it with no flag. Such an option now flags its holders
+  once its index has another option of its day that may be of another series (`UnstatedSettlements`). Flagging all of them was rejected, as the time of day changes no figure within one series.
+- **`stated_at` was ignored across a split.** A row from before a split could set a strike, a liquid quantity or a vector in the old shares, define an option at an old strike, or change the option that had inherited its symbol.
+  These are now reported and not applied (`RowsAcrossSplits`). Converting them was rejected, since vendors publish the new terms ahead of a split, so such a row may be in either shares.
+  A row from after a split that has the replaced liquid quantity is reported too. Applying it would need the time at every shard, and only the deciding shard gets that.
+
+A file of one row, an HTTP request of one row and a late copy of an edit were traced through the code, and none can bring back old terms. A Java program that replays undated rows one to a call still can, since that is the same input as an edit.
+
+No changed test was loosened. `OldTermsTest` and `OldTermsOfOthersTest` pin version 5's guess under version 5, and each deleted expected failure has a passing case in `LatestTermsTest`.

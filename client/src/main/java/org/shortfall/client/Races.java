@@ -18,7 +18,8 @@ final class Races {
     private final Map<Subject, Handler<Ack>> latest = new HashMap<>();
 
     /** Stands between an input and its handler. {@code again} sends an input anew in a call of its own, given its index. */
-    Handler<Ack> watch(Subject subject, Input input, Sending sending, Handler<Ack> handler, ObjIntConsumer<Input> again) {
+    Handler<Ack> watch(
+            Subject subject, Input input, Sending sending, Handler<Ack> handler, ObjIntConsumer<Input> again) {
         Handler<Ack> watcher = new Handler<>() {
             @Override
             public void onResult(int index, Ack ack) {
@@ -27,7 +28,11 @@ final class Races {
                     handler.onResult(index, ack);
                 } else if (isLatest && !sending.isHeldUp(System.nanoTime())) {
                     // A node would take an undated row of a longer call for an edit, now that it comes alone.
-                    again.accept(sending.inputs == 1 ? input : Stated.asRows(List.of(input)).getFirst(), index);
+                    again.accept(
+                            sending.inputs == 1
+                                    ? input
+                                    : Stated.asRows(List.of(input)).getFirst(),
+                            index);
                 } else {
                     handler.onFailure(
                             index,

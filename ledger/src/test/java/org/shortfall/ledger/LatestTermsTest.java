@@ -197,6 +197,63 @@ class LatestTermsTest {
     }
 
     @Test
+    void aRowFromBeforeASplitSetsNoFigureThatTheSplitConverts() {
+        save("X liquid_quantity=1000 stated_at=110", "C kind=call price=2 underlying=X strike=50 stated_at=110");
+        splitAt300();
+
+        assertThat(desk.refusal(row("X liquid_quantity=900 stated_at=200")))
+                .startsWith(SUPERSEDED)
+                .contains("liquid_quantity", "old shares");
+        assertThat(desk.refusal(row("C strike=55 stated_at=200"))).startsWith(SUPERSEDED);
+        assertThat(desk.refusal(row("D kind=call price=1 underlying=X strike=60 stated_at=200")))
+                .startsWith(SUPERSEDED);
+        assertThat(desk.refusal(vector(-1, 200 * SECOND))).startsWith(SUPERSEDED);
+        assertThat(desk.send(row("C kind=call price=2 underlying=X strike=50 stated_at=110")))
+                .isIn(SAVED, DUPLICATE);
+
+        Applied partly = desk.rig.apply(row("X liquid_quantity=900 long_rate=0.5 stated_at=200"));
+        assertThat(partly.outcomes()).containsExactly(SAVED);
+        assertThat(partly.reasons().get(0)).contains("liquid_quantity");
+        assertThat(terms("X").rates().longRate()).isEqualTo(price("0.5"));
+        assertThat(terms("X").liquidQuantity()).isEqualTo(2000);
+
+        save("X liquid_quantity=900 stated_at=300", "D kind=call price=1 underlying=X strike=30 stated_at=300");
+        assertThat(desk.send(vector(-1, 300 * SECOND))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void aRowFromAfterASplitIsNotSilentlyReadInTheOldShares() {
+        save("X liquid_quantity=1000 stated_at=110");
+        splitAt300();
+        save("X liquid_quantity=500 stated_at=310");
+
+        assertThat(desk.refusal(row("X liquid_quantity=1000 stated_at=320"))).contains("1000", "2000");
+
+        assertThat(terms("X").liquidQuantity()).isEqualTo(500);
+    }
+
+    @Test
+    void aRowFromBeforeASplitDoesNotChangeTheOptionThatHasItsSymbolNow() {
+        String high = "X400120C00100000";
+        String low = "X400120C00050000";
+        save(
+                high + " kind=call price=1 underlying=X strike=100 volatility=0.5 stated_at=110",
+                low + " kind=call price=2 underlying=X strike=50 volatility=0.2 stated_at=110");
+        splitAt300();
+
+        assertThat(desk.refusal(row(low + " volatility=0.25 stated_at=200"))).startsWith(SUPERSEDED);
+
+        assertThat(terms(low).risk().volatility()).isEqualTo(price("0.5"));
+    }
+
+    private void splitAt300() {
+        desk.clock(400);
+        assertThat(desk.send(new Split("actions", 1, "X", 2, 1, 300 * SECOND, 301 * SECOND)))
+                .isEqualTo(SAVED);
+        desk.restart();
+    }
+
+    @Test
     void anAccountKeepsEachColumnsLatestValue() {
         assertThat(desk.send(row(RowKind.ACCOUNTS, "account=A house_multiplier=2 stated_at=300")))
                 .isEqualTo(SAVED);

@@ -80,6 +80,35 @@ class UnclearTermsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "OPT1, OPT2 expiry=2027-03-19 settles=pm, true, true",
+        "OPT1, OPT2 expiry=2027-03-19 settles=pm, false, true",
+        "OPT1, OPT2 expiry=2027-03-26 settles=pm, true, false",
+        "DJX270319C00400000, DJXW270319C00410000 settles=pm, false, true",
+        "DJX270319C00400000, DJX270319C00410000 settles=am, false, true",
+        "DJX270319C00400000, DJX270319C00410000, true, false"
+    })
+    void oneFromBeforeTheUpgradeFlagsItsHoldersIfAnotherOfItsDayMaySettleAtTheOtherEnd(
+            String stored, String other, boolean isOtherStored, boolean flagged) {
+        Desk old = new Desk(
+                Version.V5,
+                terms("I kind=index price=400"),
+                terms(stored + " kind=call price=5 underlying=I strike=400 expiry=2027-03-19"),
+                account("A", 0),
+                new OpeningPosition("A", "", stored, 1));
+        Runnable upgrade = () -> old.rig.apply(new Activation(Version.V6));
+        Runnable define = () -> assertThat(old.send(terms(other + " kind=call price=5 underlying=I strike=410")))
+                .isEqualTo(Outcome.SAVED);
+        (isOtherStored ? define : upgrade).run();
+        (isOtherStored ? upgrade : define).run();
+        restart(old);
+
+        assertThat(doubts(old, "A").contains(Reason.Cause.UNADJUSTED_OPTION)).isEqualTo(flagged);
+        old.send(terms(stored + " settles=am"));
+        assertThat(doubts(old, "A")).doesNotContain(Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    @ParameterizedTest
     @CsvSource({"DJX-C400 strike=400, SAVED", "DJXW-C400 strike=400, REFUSED", "DJX-C410-W strike=410, REFUSED"})
     void version5AskedOnlyIfTheNamesSuggestedTwoSeries(String second, Outcome outcome) {
         String more = " kind=call price=5 underlying=DJX expiry=2027-03-19";

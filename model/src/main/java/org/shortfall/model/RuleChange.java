@@ -24,7 +24,8 @@ public enum RuleChange {
     CASH_KNOWN_BY_PURPOSE(
             V6, "Cash with no purpose flags an account that is owed a dividend, and a dividend's payment is refused."),
     PAY_DATES(V6, "A statement includes a dividend exactly when its cut-off is past the dividend's pay date."),
-    CHARGES_MATCH_NO_BREAK(V6, "Charges that come after a statement with a cash break flag, whatever the break's amount."),
+    CHARGES_MATCH_NO_BREAK(
+            V6, "Charges that come after a statement with a cash break flag, whatever the break's amount."),
     STATED_DIVIDEND_TYPES(V6, "A dividend that states no type flags the options on its stock."),
     SETTLED_AT_THE_FIXING(V6, "An option is settled at exactly its intrinsic value at the underlying's fixing."),
     TIMES_OF_EXPIRY(V6, "An unsettled contract is flagged from its time of expiry, which is needed outside USD."),

@@ -58,28 +58,12 @@ record Contradictions(Sections state) {
         });
     }
 
-    /** Follows terms that have waited in suspense. They were accepted before their underlying was known to be an index. */
-    void doubtIfUnclear(int id) {
-        if (state.versions.has(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT) && lacksSettlementTime(id)) {
-            state.doubts.raiseOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION, Phrase.of(Wording.NEEDS_SETTLES));
-        }
-    }
-
     /** Follows a user's change of terms. */
     void endDoubtIfMended(int id) {
-        if ((has(id, Wording.CONTRADICTS_SYMBOL) && agreesWithItsSymbol(id))
-                || (has(id, Wording.NEEDS_SETTLES) && !lacksSettlementTime(id))) {
+        if (state.doubts.onInstruments.has(id, Reason.Cause.UNADJUSTED_OPTION, Wording.CONTRADICTS_SYMBOL)
+                && agreesWithItsSymbol(id)) {
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
         }
-    }
-
-    private boolean has(int id, Wording doubt) {
-        return state.doubts.onInstruments.has(id, Reason.Cause.UNADJUSTED_OPTION, doubt);
-    }
-
-    private boolean lacksSettlementTime(int id) {
-        Instrument terms = state.instruments.given(id);
-        return Validator.lacksSettlementTime(terms, underlyingOf(terms));
     }
 
     private @Nullable Instrument underlyingOf(Instrument terms) {

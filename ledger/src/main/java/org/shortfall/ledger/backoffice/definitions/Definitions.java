@@ -32,6 +32,7 @@ public final class Definitions {
     private final Suspense suspense;
     private final Consumer<Need> met;
     private final Contradictions contradictions;
+    private final UnstatedSettlements settlements;
 
     /** {@code met} hears of each definition that something in suspense may be waiting for. */
     public Definitions(Sections state, Consumer<Need> met) {
@@ -41,6 +42,8 @@ public final class Definitions {
         suspense = state.suspense;
         this.met = met;
         contradictions = new Contradictions(state);
+        settlements = new UnstatedSettlements(state);
+        state.versions.onActivation(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT, settlements::doubtStored);
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
         state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, state.replacedRates::retire);
@@ -183,8 +186,12 @@ public final class Definitions {
                 state.prices.opened(id, markBefore);
             }
             contradictions.endDoubtIfMended(id);
+            settlements.endDoubtIfStated(id);
             if (position != state.progress.position()) {
-                contradictions.doubtIfUnclear(id);
+                settlements.doubtIfUnstated(id);
+            }
+            if (before == null || !Objects.equals(before.expiry(), given.expiry())) {
+                settlements.joined(id);
             }
             met.accept(Need.instrument(id));
         } else {

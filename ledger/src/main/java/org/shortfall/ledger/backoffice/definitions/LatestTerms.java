@@ -28,6 +28,8 @@ public final class LatestTerms {
     /** What was applied, which lacks any superseded columns of the input that was sent. */
     public record Taken(Input input, Verdict verdict) {}
 
+    private static final String SAVED_IN_PART = "the rest was saved, but ";
+
     public final TermTimes ofInstruments = new TermTimes();
 
     private final Sections state;
@@ -100,8 +102,32 @@ public final class LatestTerms {
     }
 
     private Taken take(Input plain, long statedNs, long stamp, Function<Input, Verdict> apply) {
-        boolean isDated = statedNs > 0 || statedNs == Stated.WHEN_SENT;
-        Restatement row = restatements.of(plain, isDated);
+        Restatement row = restatements.of(plain, isDated(statedNs));
+        RowsAcrossSplits.Withheld withheld =
+                statedNs > 0 ? new RowsAcrossSplits(state, statedNs).of(plain, restatements.idOf(plain), row) : null;
+        if (withheld == null) {
+            return takeLatest(plain, row, statedNs, stamp, apply);
+        } else if (withheld.columns().isEmpty()) {
+            return new Taken(plain, Verdict.refused(withheld.reason()));
+        }
+        Input rest = row.without().apply(withheld.columns());
+        Taken taken = takeLatest(rest, restatements.of(rest, true), statedNs, stamp, apply);
+        if (!taken.verdict().holds()) {
+            return taken;
+        } else if (taken.verdict().outcome() == Outcome.DUPLICATE) {
+            return new Taken(taken.input(), Verdict.refused(withheld.reason()));
+        }
+        String also = taken.verdict().reason();
+        return new Taken(
+                taken.input(),
+                new Verdict(
+                        Outcome.SAVED,
+                        (also.isEmpty() ? SAVED_IN_PART : also + "; and ")
+                                + withheld.reason().replace(Outcome.SUPERSEDED, "")));
+    }
+
+    private Taken takeLatest(Input plain, Restatement row, long statedNs, long stamp, Function<Input, Verdict> apply) {
+        boolean isDated = isDated(statedNs);
         int id = restatements.idOf(plain);
         ToLongFunction<TermColumn> heldNs = column -> row.isNew() ? TermTimes.NEVER : heldNs(row.times(), id, column);
         if (!isDated && !row.changed().isEmpty()) {
@@ -135,7 +161,11 @@ public final class LatestTerms {
                 rest,
                 later.isEmpty() || !verdict.holds()
                         ? verdict
-                        : new Verdict(Outcome.SAVED, "the rest was saved, but " + describe(row, later, heldNs)));
+                        : new Verdict(Outcome.SAVED, SAVED_IN_PART + describe(row, later, heldNs)));
+    }
+
+    private static boolean isDated(long statedNs) {
+        return statedNs > 0 || statedNs == Stated.WHEN_SENT;
     }
 
     /** A value that is stated again is as new as that statement, so an older row that differs can't replace it. */

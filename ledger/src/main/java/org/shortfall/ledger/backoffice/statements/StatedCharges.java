@@ -25,7 +25,9 @@ public record StatedCharges(Sections state) {
             return true;
         }
         // Up to version 5, a single break of the same amount was taken to be these charges.
-        if (!state.versions.has(RuleChange.CHARGES_MATCH_NO_BREAK) && since.size() == 1 && since.getFirst().isOf(cash)) {
+        if (!state.versions.has(RuleChange.CHARGES_MATCH_NO_BREAK)
+                && since.size() == 1
+                && since.getFirst().isOf(cash)) {
             new StatedMoney(state).explain(account, since.getFirst(), currencyId);
         } else {
             state.history.setAmended(account, state.postings.presentNs());
