@@ -1,7 +1,13 @@
-# A flood over a narrow link sometimes makes answers stale (open)
+# A flood over a narrow link sometimes makes answers stale (two causes fixed, one open)
 
 - **Found by:** A developer (a model), when an unrelated change shifted the simulator's random numbers.
-- **How it showed:** `FlowControlTest.aShardGoesAtThePaceOfANarrowLink` had two answers with prices 251 ms old, on seed 2. They were rightly flagged. Without that change it fails on 5 of seeds 1 to 40: 25, 27, 31, 36 and 39.
-- **Cause:** Not known. No message had been lost at random in the run that was traced.
-- **Fix:** None was tried, for lack of time. The change had queued a task for the fill index at every break of a link. It now does so only while the index has a gap, which gives seed 2 its old run again and mends nothing.
-- **Test:** `NarrowLinkTest`, which is expected to fail.
+- **How it showed:** `FlowControlTest.aShardGoesAtThePaceOfANarrowLink` had one or two answers that were rightly flagged stale. Release 0.5.0 fails it on 6 of the seeds 1 to 120.
+  Version 6's work shifted the random numbers again, and then 12 failed, among them two of the four that the test runs. The new audit of feeds' copies was suspected, and had no part in the runs that were traced.
+- **First cause:** The link reconnects as the flood begins, and loses the entries in flight. The leader resent them only when the follower reported the gap. By then 100 ms of new entries were queued ahead of them, and the follower could apply none.
+  The leader now resends as soon as a link has reconnected, if it heard from the follower within the last 300 ms.
+- **Second cause:** A follower reported its pace only when it lagged or had moved on. While one large entry crossed the link it did neither, so after three beats the leader forgot it, and then gave it the widest window.
+  A follower now goes on reporting for 125 ms.
+- **Result:** With the first fix 4 of 200 seeds failed, and with both 2 of 240.
+- **Tried and dropped:** Resending at every report that messages may have been lost. When the link has kept its queue, that sends the whole queue twice: 13 of 120 seeds failed, with up to 25 stale answers.
+- **Still open:** In both remaining seeds one message is lost in the middle of the flood, and its repair waits behind about 100 ms of entries. Sending repairs ahead of that queue, or a narrower window for a follower, may end it. Neither was tried.
+- **Test:** `NarrowLinkTest`. Its case with lost messages is expected to fail.

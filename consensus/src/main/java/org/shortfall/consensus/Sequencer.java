@@ -114,6 +114,17 @@ public final class Sequencer {
         }
     }
 
+    /**
+     * The link to this peer has reconnected. The leader resends at once, since a repair that waited for the follower's report
+     * would queue behind a round trip's new entries. A follower that has long been silent may have restarted, so it reports first.
+     */
+    public void onLinkRestored(int peer) {
+        Leadership leadership = roles.leadership();
+        if (leadership != null && voter.link(peer).audible()) {
+            leadership.follower(peer).sendAgain();
+        }
+    }
+
     /** Every write up to and including this one is durable. */
     public void onPersisted(long writeNumber, long nowNs) {
         voter.clock().advanceTo(nowNs);

@@ -37,6 +37,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     private final Consumer<String> onDiverged;
     private final Runnable onReplaced;
     private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
+    private final boolean[] isBroken = new boolean[ClusterConfig.REPLICAS];
     private @Nullable PeerMesh mesh;
     private @Nullable Replica replica;
     private @Nullable Future<?> nextTick;
@@ -158,12 +159,17 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
 
     @Override
     public void onBulkLost(int member) {
+        isBroken[member] = true;
         withReplica(connected -> connected.onMessagesLost(member));
     }
 
     @Override
     public void onWritable(int member) {
-        // The replica tries again at its next tick, which is never far off.
+        // A link that was only full needs no notice, as the replica tries again at its next tick.
+        if (isBroken[member]) {
+            isBroken[member] = false;
+            withReplica(connected -> connected.onLinkRestored(member));
+        }
     }
 
     private void withReplica(Consumer<Replica> action) {

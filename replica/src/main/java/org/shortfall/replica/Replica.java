@@ -404,6 +404,11 @@ public final class Replica {
         scheduleStep();
     }
 
+    /** Follows {@link #onMessagesLost}, once the link takes messages again. */
+    public void onLinkRestored(int member) {
+        router.onLinkRestored(member);
+    }
+
     /** Before a planned stop: hands leadership over, and sends clients to other sites. */
     public void retire() {
         progress.retire();
@@ -638,6 +643,11 @@ public final class Replica {
         @Override
         public void onDetourBegan(int member) {
             sequencer.onDetourBegan(member);
+        }
+
+        @Override
+        public void onLinkRestored(int member) {
+            sequencer.onLinkRestored(member);
         }
     }
 

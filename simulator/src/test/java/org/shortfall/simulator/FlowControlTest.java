@@ -81,11 +81,12 @@ class FlowControlTest {
 
     @Test
     void aShardGoesAtThePaceOfANarrowLink() {
-        floodANarrowLink();
+        floodANarrowLink(Network.USUAL_LOSS);
     }
 
-    void floodANarrowLink() {
+    void floodANarrowLink(double loss) {
         play(s -> {
+            s.network.setLoss(loss);
             s.network.throttleTo(s.c.site, 1200);
             venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);
             s.run(2000);
@@ -168,12 +169,12 @@ class FlowControlTest {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = US);
             Venue first = venue(s, 1, s.a).send(saved, 500);
             s.simulation.await("the originals", () -> first.answeredFills() == saved);
-            s.run(100);
+            s.run(Timing.BACKLOG_AGE_NS / MS);
             long position = s.simulation.status(s.a).position();
 
             List<Long> forwarded = new ArrayList<>();
             s.network.corruptTo(s.a.site, message -> noteBulkFills(message, forwarded));
-            Venue again = venue(s, 1, s.c).lateBy(60_000).send(saved + 1000, 500);
+            Venue again = first.againAt(s.c).lateBy(60_000).send(saved + 1000, 500);
             s.simulation.await("the repeats", () -> again.answeredFills() == saved + 1000);
 
             assertThat(again.outcomes).containsOnly(entry(Outcome.DUPLICATE, saved), entry(Outcome.SAVED, 1000));
@@ -203,10 +204,10 @@ class FlowControlTest {
     void aSiteThatIsCutOffAcknowledgesNoRepeat() {
         play(s -> {
             s.clientsUse(s.a, s.b);
-            Venue first = venue(s, 1, s.c).send(1000, 10);
+            Venue first = venue(s, 1, s.c).lateBy(60_000).send(1000, 10);
             s.simulation.await("the originals", () -> first.answeredFills() == 1000);
             s.network.isolate(s.c.site);
-            Venue again = venue(s, 1, s.c).lateBy(60_000).send(1000, 10);
+            Venue again = first.againAt(s.c).send(1000, 10);
             s.run(300);
             assertThat(again.answeredFills()).isZero();
             s.network.healAll();

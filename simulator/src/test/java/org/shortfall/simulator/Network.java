@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 /** Three sites' links: 2 ms round trips between the first two, and 35 ms to the third. */
 final class Network {
     static final long USUAL_BYTES_PER_MS = 100_000;
+    static final double USUAL_LOSS = 0.001;
 
     private static final int FAR = 2;
 
@@ -25,7 +26,7 @@ final class Network {
     private final List<Machine> machines;
     private final Link[][] links = new Link[3][3];
     private final long[] lastContactNs = new long[3];
-    private double loss = 0.001;
+    private double loss = USUAL_LOSS;
 
     Network(Timeline timeline, List<Machine> machines) {
         this.timeline = timeline;
@@ -79,6 +80,13 @@ final class Network {
         machines.get(other).drive(replica -> replica.onMessagesLost(one));
     }
 
+    /** For a break after which the link carries nothing that was sent before. */
+    private void reportReconnection(int one, int other) {
+        reportBreak(one, other);
+        machines.get(one).drive(replica -> replica.onLinkRestored(other));
+        machines.get(other).drive(replica -> replica.onLinkRestored(one));
+    }
+
     /** Whether no message has left this site or set out for it since then. */
     boolean isolatedSince(int site, long sinceNs) {
         return lastContactNs[site] < sinceNs;
@@ -104,7 +112,7 @@ final class Network {
             timeline.trace("heal " + one + " - " + other);
             links[one][other].cut = false;
             links[other][one].cut = false;
-            reportBreak(one, other);
+            reportReconnection(one, other);
         }
     }
 
@@ -125,8 +133,8 @@ final class Network {
             from[site].bulkFreeAtNs = 0;
             from[site].connection++;
         }
-        reportBreak(site, (site + 1) % 3);
-        reportBreak(site, (site + 2) % 3);
+        reportReconnection(site, (site + 1) % 3);
+        reportReconnection(site, (site + 2) % 3);
     }
 
     /** The link slows or recovers, and keeps what is queued on it. */

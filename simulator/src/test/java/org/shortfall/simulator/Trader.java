@@ -18,7 +18,12 @@ import org.shortfall.protocol.service.Reply;
 
 /** A client at one site. It sends fills out of order, at two sites and again much later, and reads with its token. */
 final class Trader {
-    private record Trade(int account, int fill, long sequence) {}
+    /** Every copy of a fill states the time of its first sending, or the shard would suspect a reused number. */
+    private record Trade(int account, int fill, long sequence, long timeNs) {
+        Trade madeAt(long nowNs) {
+            return new Trade(account, fill, sequence, Timeline.START_WALL_NS + nowNs);
+        }
+    }
 
     /** The sites that it uses; the first is its own. */
     List<Machine> sites;
@@ -42,7 +47,7 @@ final class Trader {
         this.judge = judge;
         for (int account = number; account < Firm.TRADERS; account += 3) {
             for (int fill = 0; fill < Firm.FILLS_PER_TRADER; fill++) {
-                unsent.add(new Trade(account, fill, unsent.size()));
+                unsent.add(new Trade(account, fill, unsent.size(), 0));
             }
         }
         Collections.shuffle(unsent, timeline.random);
@@ -65,7 +70,7 @@ final class Trader {
         }
         List<Trade> batch = new ArrayList<>();
         if (!unsent.isEmpty()) {
-            batch.add(unsent.removeLast());
+            batch.add(unsent.removeLast().madeAt(timeline.nowNs()));
         }
         if (!acknowledged.isEmpty() && (batch.isEmpty() || timeline.chance(0.3))) {
             batch.add(timeline.any(acknowledged));
@@ -141,7 +146,7 @@ final class Trader {
                     ref(postings, names, NameSpace.INSTRUMENT, Firm.TALLY),
                     Firm.quantity(trade.fill()),
                     Decimals.ONE,
-                    Timeline.START_WALL_NS + timeline.nowNs());
+                    trade.timeNs());
         }
         return postings;
     }

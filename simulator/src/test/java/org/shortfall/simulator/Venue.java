@@ -3,6 +3,7 @@ package org.shortfall.simulator;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.shortfall.model.Decimals;
@@ -25,13 +26,14 @@ final class Venue {
     private final int number;
     private final Machine site;
     private final Timeline timeline;
+    private final Map<Integer, Long> batchTimesNs = new HashMap<>();
     private long ageNs;
     private boolean mayFail;
     private int due;
     private int sent;
     private int answered;
 
-    /** Venues with one number send the same fills. */
+    /** Venues with one number send the same figures, but each dates them as it sends them. */
     Venue(int number, Machine site, Timeline timeline) {
         this.number = number;
         this.site = site;
@@ -41,6 +43,14 @@ final class Venue {
     Venue lateBy(long ms) {
         ageNs = ms * MS;
         return this;
+    }
+
+    /** Sends this venue's fills again at the given site, with the times that they had. */
+    Venue againAt(Machine other) {
+        Venue again = new Venue(number, other, timeline);
+        again.ageNs = ageNs;
+        again.batchTimesNs.putAll(batchTimesNs);
+        return again;
     }
 
     /** At this rate from now on, as far as its bound on batches in flight allows. */
@@ -88,6 +98,8 @@ final class Venue {
 
     private Postings fills(int batch, NameIds names) {
         SplittableRandom random = new SplittableRandom(batch);
+        long batchTimeNs =
+                batchTimesNs.computeIfAbsent(batch, _ -> Timeline.START_WALL_NS + timeline.nowNs() - ageNs);
         Postings fills = new Postings(Postings.Type.FILLS, ROWS);
         int source = Trader.ref(fills, names, NameSpace.SOURCE, "bulk-" + number);
         int account = Trader.ref(fills, names, NameSpace.ACCOUNT, Firm.account(0));
@@ -99,7 +111,7 @@ final class Venue {
             long quantity = random.nextLong(1, 1_000_000_000);
             long price = Decimals.ONE + random.nextLong(Decimals.ONE);
             for (int side = 0; side < 2; side++) {
-                long timeNs = Timeline.START_WALL_NS + timeline.nowNs() - ageNs - random.nextLong(MS);
+                long timeNs = batchTimeNs - random.nextLong(MS);
                 long signed = side == 0 ? quantity : -quantity;
                 fills.addFill(
                         source, (long) batch * ROWS + row + side, account, book, instrument, signed, price, timeNs);

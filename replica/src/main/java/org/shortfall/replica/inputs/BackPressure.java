@@ -9,7 +9,10 @@ import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.peers.Topic;
 import org.shortfall.replica.queries.StatusReport;
 
-/** Tells the leader this follower's {@link Pace} at each beat in which it has lagged or moved on. */
+/**
+ * Tells the leader this follower's {@link Pace} at each beat, unless it has long had nothing to apply. The leader forgets a
+ * follower after three silent beats, and one large entry can take longer than that to cross a narrow link.
+ */
 public final class BackPressure {
     private static final int MOST_COMMITS = 2048;
 
@@ -25,6 +28,7 @@ public final class BackPressure {
 
     private long beatAtNs;
     private long toldIndex;
+    private long busyAtNs;
 
     public BackPressure(
             Sequencer sequencer, ReplicaState progress, Environment environment, StatusReport report, long nowNs) {
@@ -33,6 +37,7 @@ public final class BackPressure {
         this.environment = environment;
         this.report = report;
         beatAtNs = nowNs;
+        busyAtNs = nowNs - Timing.PATIENCE_NS;
     }
 
     /** The applied index is negative while a snapshot loads, when slowing the shard would not help */
@@ -43,19 +48,22 @@ public final class BackPressure {
         if (appliedIndex < 0 || sequencer.isLeader()) {
             unapplied.clear();
         } else {
-            tellLeader(new Pace(appliedIndex, lagNs(appliedIndex, nowNs), epochNs), nowNs - beatAtNs);
+            tellLeader(new Pace(appliedIndex, lagNs(appliedIndex, nowNs), epochNs), nowNs);
         }
         beatAtNs = nowNs;
     }
 
-    private void tellLeader(Pace pace, long elapsedNs) {
-        boolean isNews = pace.lagNs() > 0 || pace.appliedIndex() != toldIndex;
+    private void tellLeader(Pace pace, long nowNs) {
+        if (pace.lagNs() > 0 || pace.appliedIndex() != toldIndex) {
+            busyAtNs = nowNs;
+        }
         toldIndex = pace.appliedIndex();
-        if (isNews && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
+        boolean isIdle = nowNs - busyAtNs >= Timing.PATIENCE_NS;
+        if (!isIdle && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
             environment.send(sequencer.leader(), Topic.BACK_PRESSURE.wrap(pace.encode()), true);
         }
         if (pace.isLagging() && Priority.LIVE.waitsFor(pace.lagNs())) {
-            report.add("back_pressure_ns", elapsedNs);
+            report.add("back_pressure_ns", nowNs - beatAtNs);
         }
     }
 

@@ -2,6 +2,7 @@ package org.shortfall.replica.peers;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
@@ -29,6 +30,9 @@ public final class PeerRouter implements Environment {
 
         /** Follows {@link #onMessagesLost}, when the latest messages were surely lost. */
         void onDetourBegan(int member);
+
+        /** The link that carries messages to this member has broken, and is connected again. */
+        void onLinkRestored(int member);
     }
 
     private static final class Peer {
@@ -100,9 +104,18 @@ public final class PeerRouter implements Environment {
     /** The direct link to this member broke, with whatever was on it. */
     public void onLinkBroken(int member) {
         hasUnreportedLoss = true;
+        forEachReachedThrough(member, listener::onMessagesLost);
+    }
+
+    /** The direct link to this member is connected again after a break. */
+    public void onLinkRestored(int member) {
+        forEachReachedThrough(member, listener::onLinkRestored);
+    }
+
+    private void forEachReachedThrough(int member, IntConsumer action) {
         for (Peer peer : peers) {
             if ((peer.detoured ? third(peer) : peer).member == member) {
-                listener.onMessagesLost(peer.member);
+                action.accept(peer.member);
             }
         }
     }
