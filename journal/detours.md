@@ -15,7 +15,7 @@ reach C all along. B needs more than the journal: it forwards fills and ticks to
 | That, and send C's copy only, with a reference to it for B | Saves the bytes but not B's second far round trip, and ties routing to entries. Not built |
 | That, and move leadership to C after half a second | Chosen |
 
-Routing sits under the sequencer, which is told two things only: that a detour has begun, and that it is on one. It already
+Routing sits under the sequencer, which is told three things only: that a detour has begun, that it is on one, and that a link has reconnected. It already
 coped with lost, late and repeated messages, so the model and the argument for safety are unchanged. The hand-over is the one
 that a stopping leader makes.
 

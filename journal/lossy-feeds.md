@@ -57,3 +57,13 @@ in 110 from a nanosecond clock looked like a doubt.
 
 An epoch has a new, usually empty part for doubted marks. The ledger keeps the mark in the doubt's reason, so snapshots needed no new section. While writing the
 tests I found that a higher price in an image won the tie with the journal's and was never disputed. It now follows the same rule.
+
+## A second reading
+
+A second reader, a model, checked the code and the changed tests.
+
+- During a rolling upgrade the desk sent its reports on copies, and its doubts, to peers that might run 0.5.0. Those dropped them, and counted each as an unreadable message, which the manual calls a bug.
+  Both now wait for version 6. So until all three nodes are upgraded a lossy copy is trusted as before, and a disputed mark's holders stay fresh if another live copy has the journal's price. The doubt is journaled when the upgrade ends.
+- The changed tests in `CorrectionsTest` and `SilentInstrumentsTest` pin the new rule as strictly as they pinned the old one.
+- `FaultyFeedsTest` now allows the leader an age of 60 ms, where it allowed 35. That is a looser limit, and it stands: the leader's ages now count from another site's watermark, and a new test asserts that they are never understated.
+- `VersionedInputs.asIn` had no test. `VersionedInputsTest` covers it, and found nothing wrong.

@@ -70,7 +70,7 @@ final class CopyAudit {
             }
         }
         updateTrust();
-        if (lossyFeeds != 0 && nowNs - reportedAtNs >= BETWEEN_REPORTS_NS) {
+        if (lossyFeeds != 0 && nowNs - reportedAtNs >= BETWEEN_REPORTS_NS && desk.output.peersReadVersion6()) {
             reportedAtNs = nowNs;
             for (int peer = 0; peer < wholeElsewhere.length; peer++) {
                 if (peer != desk.options.self()) {

@@ -92,6 +92,17 @@ class CorrectionsTest {
         assertInDoubtUntilTheNextTick(90);
     }
 
+    @Test
+    void aDoubtThatArisesDuringAnUpgradeIsJournaledWhenItEnds() {
+        shard.isUpgrading = true;
+        tickAt(90, A, C);
+        restart(C, tick(80, 0));
+
+        shard.isUpgrading = false;
+        shard.time.runMs(200);
+        assertInDoubtUntilTheNextTick(90);
+    }
+
     /** The site B has the only copy that saw the correction, and is gone before C's image comes. */
     @ParameterizedTest
     @ValueSource(longs = {90, 110})

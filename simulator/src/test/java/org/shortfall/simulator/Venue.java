@@ -98,8 +98,7 @@ final class Venue {
 
     private Postings fills(int batch, NameIds names) {
         SplittableRandom random = new SplittableRandom(batch);
-        long batchTimeNs =
-                batchTimesNs.computeIfAbsent(batch, _ -> Timeline.START_WALL_NS + timeline.nowNs() - ageNs);
+        long batchTimeNs = batchTimesNs.computeIfAbsent(batch, _ -> Timeline.START_WALL_NS + timeline.nowNs() - ageNs);
         Postings fills = new Postings(Postings.Type.FILLS, ROWS);
         int source = Trader.ref(fills, names, NameSpace.SOURCE, "bulk-" + number);
         int account = Trader.ref(fills, names, NameSpace.ACCOUNT, Firm.account(0));
