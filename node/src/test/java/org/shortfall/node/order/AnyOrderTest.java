@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A broker's week is delivered to two shards in random orders, with repeats, outages and restores. Every account must end with
@@ -31,12 +31,13 @@ class AnyOrderTest {
     record Results(List<Verdict.Kind> shuffledAccounts, List<Failure> failures) {}
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void everyAccountEndsRightOrSaysThatItMayNotBe(boolean isWide) {
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void everyAccountEndsRightOrSaysThatItMayNotBe(boolean isWide, boolean datesAmendments) {
+        List<Week.Trait> traits = datesAmendments ? List.of() : List.of(Week.Trait.UNDATED_AMENDMENTS);
         List<Results> results = LongStream.range(FIRST, FIRST + SEEDS)
                 .map(seed -> isWide ? ~seed : seed)
                 .parallel()
-                .mapToObj(AnyOrderTest::run)
+                .mapToObj(seed -> run(seed, traits))
                 .toList();
         Map<Verdict.Kind, Long> accounts = results.stream()
                 .flatMap(seed -> seed.shuffledAccounts.stream())
@@ -61,14 +62,18 @@ class AnyOrderTest {
     }
 
     static Results run(long seed) {
+        return run(seed, List.of());
+    }
+
+    private static Results run(long seed, List<Week.Trait> traits) {
         RandomWeeks weeks = new RandomWeeks(seed);
         Results results = new Results(new ArrayList<>(), new ArrayList<>());
-        Week week = weeks.week;
+        Week week = weeks.week.with(traits);
         try {
             Run inOrder = new Run(week);
             shrinkAnyFailure(seed, week, Verdict.inManualOrder(inOrder), results);
             for (int i = results.failures.isEmpty() ? SHUFFLES : 0; i > 0; i--) {
-                week = weeks.shuffled();
+                week = weeks.shuffled().with(traits);
                 List<Verdict> verdicts = Verdict.of(new Run(week), inOrder);
                 verdicts.forEach(verdict -> results.shuffledAccounts.add(verdict.kind()));
                 shrinkAnyFailure(seed, week, verdicts, results);

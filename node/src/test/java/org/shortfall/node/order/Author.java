@@ -173,7 +173,10 @@ final class Author {
                     .with("price", named.getOrDefault("new_price", named.get("price")), "fill_time", fill.get("time"));
             row = isBust ? row : row.with("new_quantity", deal.quantity, "new_price", deal.price);
         }
-        row = row.with("time", time());
+        // Only their times put two corrections of an execution in order.
+        if (!week.has(Week.Trait.UNDATED_AMENDMENTS) || (deal.trade.route() == Route.EXECUTION && !isBust)) {
+            row = row.with("time", time());
+        }
         deal.latest = row;
         send("amendment", Way.LOAD, deal.trade.account(), row);
     }

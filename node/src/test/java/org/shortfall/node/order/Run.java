@@ -33,6 +33,7 @@ final class Run {
 
     private record Step(int time, Runnable action) {}
 
+    final Week week;
     final Author author;
     final Map<String, Ending> endings = new TreeMap<>();
     final List<String> log = new ArrayList<>();
@@ -46,6 +47,7 @@ final class Run {
     private int now;
 
     Run(Week week) {
+        this.week = week;
         author = new Author(week);
         author.calls.stream()
                 .filter(call -> call.isTradeOrCash() && week.arrivalsOf(call).isEmpty())
@@ -194,7 +196,7 @@ final class Run {
         }
         List<Ack> acks = cluster.submitAll(call.rows().stream().map(this::read).toList());
         for (Ack ack : acks) {
-            if (!ack.isSuperseded()) {
+            if (!(call.isPrice() && ack.isSuperseded())) {
                 ack.requireNotRefused();
             }
             if (ack.outcome() == Outcome.CONFLICT) {

@@ -2,6 +2,7 @@ package org.shortfall.node.order;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.shortfall.model.Reason;
 
 /** The property, for one account of one run. */
@@ -40,9 +41,12 @@ record Verdict(String account, Kind kind, String why) {
         return new Verdict("", Kind.THROWN, cause + " at " + cause.getStackTrace()[0]);
     }
 
+    /** An amendment with no time must flag an account whose statement has its trade. The figures must be right all the same. */
     static List<Verdict> inManualOrder(Run run) {
+        Predicate<Reason> isDue = reason ->
+                run.week.has(Week.Trait.UNDATED_AMENDMENTS) && reason.cause() == Reason.Cause.BUST_AFTER_STATEMENT;
         List<Verdict> verdicts = new ArrayList<>();
-        for (Verdict verdict : of(run, run)) {
+        for (Verdict verdict : of(run, run, isDue)) {
             boolean isExcused = verdict.kind == Kind.FLAGGED || verdict.kind == Kind.REFUSED;
             verdicts.add(isExcused ? new Verdict(verdict.account, Kind.NOISY, verdict.why) : verdict);
         }
@@ -50,8 +54,12 @@ record Verdict(String account, Kind kind, String why) {
         return verdicts;
     }
 
-    /** Where the model gives no requirement, it must be that of the run in the manual's order. */
     static List<Verdict> of(Run run, Run inOrder) {
+        return of(run, inOrder, _ -> false);
+    }
+
+    /** Where the model gives no requirement, it must be that of the run in the manual's order. */
+    private static List<Verdict> of(Run run, Run inOrder, Predicate<Reason> excusesNothing) {
         List<Verdict> verdicts = new ArrayList<>();
         run.endings.forEach((account, ending) -> {
             Figures right = run.author.model.figures(account);
@@ -60,9 +68,9 @@ record Verdict(String account, Kind kind, String why) {
                         inOrder.endings.get(account).figures().requirement());
             }
             List<String> differences = ending.figures().differencesFrom(right);
-            if (ending.margin().incomplete()) {
-                List<String> reasons =
-                        ending.margin().reasons().stream().map(Reason::message).toList();
+            List<Reason> doubts = ending.margin().reasons();
+            if (ending.margin().incomplete() && (doubts.isEmpty() || !doubts.stream().allMatch(excusesNothing))) {
+                List<String> reasons = doubts.stream().map(Reason::message).toList();
                 verdicts.add(new Verdict(account, Kind.FLAGGED, String.join("; ", reasons)));
             } else if (differences.isEmpty()) {
                 verdicts.add(new Verdict(account, Kind.RIGHT, ""));

@@ -2,6 +2,7 @@ package org.shortfall.node.order;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One case: what happened, and how its reports were delivered.
@@ -36,7 +37,9 @@ record Week(
         /** A change of symbol states its time. */
         DATED_SYMBOL_CHANGES,
         /** An option that is delivered is also settled at its value, and not at 0. */
-        SETTLED_AT_VALUE
+        SETTLED_AT_VALUE,
+        /** Busts, and corrections of numbered fills, don't say when they were made. No week has it by chance. */
+        UNDATED_AMENDMENTS
     }
 
     /**
@@ -60,6 +63,10 @@ record Week(
 
     Week withDelivery(Map<String, List<Integer>> otherArrivals, List<Fault> otherFaults) {
         return new Week(events, options, traits, otherArrivals, otherFaults);
+    }
+
+    Week with(List<Trait> more) {
+        return new Week(events, options, Stream.concat(traits.stream(), more.stream()).toList(), arrivals, faults);
     }
 
     /** Takes out an option, a trait or a fault. */
