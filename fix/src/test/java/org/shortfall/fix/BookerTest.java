@@ -615,6 +615,24 @@ class BookerTest extends BookerFixture {
         assertThat(cluster.margin(account).incomplete()).isEqualTo(flagged);
     }
 
+    /** The trade is from noon, and the statement from 16:00. Only an amendment's own TransactTime can show that it came later. */
+    @ParameterizedTest
+    @CsvSource({"H, 17:00:00, false", "H, 12:00:00, true", "H, , true", "G, 17:00:00, false", "G, 12:00:00, true", "G, , true"})
+    void anAmendmentIsNotPlacedAgainstACutOffByItsSending(String type, @Nullable String time, boolean flagged) {
+        book(report("17=1"));
+        long cutOffNs = Times.toNs(dayZero.atTime(16, 0).toInstant(ZoneOffset.UTC));
+        cluster.client.submit(new CutOff(account, cutOffNs, true)).join();
+
+        String date = dayZero.format(BASIC_ISO_DATE);
+        String made = time == null ? "60=" : at(0, time);
+        assertThat(book(report("17=2|19=1|150=%s|75=%s|52=%s-18:00:00|%s".formatted(type, date, date, made))))
+                .containsExactly(SAVED);
+
+        assertThat(cluster.margin(account).reasons())
+                .extracting(reason -> reason.cause().label())
+                .containsExactlyElementsOf(flagged ? List.of("bust_after_statement") : List.of());
+    }
+
     private String inForm(String form) {
         return report(
                 switch (form) {

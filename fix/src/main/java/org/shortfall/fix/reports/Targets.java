@@ -63,7 +63,7 @@ final class Targets {
             Step step = amended.needsItsTrade()
                     ? hold(target, meaning)
                     : amendment(
-                            amend(awaited, own.execId(), amended.figures(), target.madeNs(0)),
+                            amend(awaited, own.execId(), amended.figures(), target, 0),
                             target,
                             0,
                             extras.charges());
@@ -110,7 +110,7 @@ final class Targets {
         if (!givenExecId.isEmpty() && !found.contains(trade.withExecId(givenExecId))) {
             aliases.add(new ExecutionAlias(trade.withExecId(givenExecId), id.execId()));
         }
-        Report report = amend(trade, id.execId(), amended.figures(), madeNs);
+        Report report = amend(trade, id.execId(), amended.figures(), target, tradeNs);
         return amendment(report, target, tradeNs, extras.charges()).and(aliases);
     }
 
@@ -193,7 +193,7 @@ final class Targets {
             long tradeNs = sightings.tradeOf(summary).map(Execution::timeNs).orElse(0L);
             Notice.Figures figures = amended.isBust() ? null : new Notice.Figures("", Quantity.ZERO, Decimals.ONE);
             Report report =
-                    amend(summary.id(), ExecutionId.ofLeg(target.id().execId(), 0), figures, target.madeNs(tradeNs));
+                    amend(summary.id(), ExecutionId.ofLeg(target.id().execId(), 0), figures, target, tradeNs);
             return amendment(report, target, tradeNs, extras.charges());
         } catch (InvalidInputException e) {
             UnbookedReport doubt = doubt(
@@ -227,7 +227,7 @@ final class Targets {
                     leg.id(),
                     ExecutionId.ofLeg(target.id().execId(), reports.size() + 1),
                     figures,
-                    target.madeNs(leg.timeNs())));
+                    target, leg.timeNs()));
             sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
         }
         return Step.of(reports).and(sent);
@@ -266,11 +266,14 @@ final class Targets {
         return new ExecutionId(target.id().source(), date, execId, target.id().account(), side);
     }
 
-    private static Report amend(ExecutionId trade, String execId, Notice.@Nullable Figures figures, long madeNs) {
+    /** An amendment may be sent long after it was made, so one with no time of its own is undated for a statement. */
+    private static Report amend(ExecutionId trade, String execId, Notice.@Nullable Figures figures, Notice.Target target, long tradeNs) {
+        boolean isUndated = !target.hasOwnTime(tradeNs);
+        long madeNs = target.madeNs(tradeNs);
         ExecutionId id = trade.withExecId(execId);
         return figures == null
-                ? new ExecutionBust(id, trade.execId(), madeNs)
+                ? new ExecutionBust(id, trade.execId(), isUndated ? 0 : madeNs)
                 : new ExecutionCorrection(
-                        id, trade.execId(), figures.instrument(), figures.size(), figures.price(), madeNs);
+                        id, trade.execId(), figures.instrument(), figures.size(), figures.price(), madeNs, isUndated);
     }
 }
