@@ -299,7 +299,7 @@ final class QualifiedRow implements Fields {
                 .strip();
         List<StatedTerms> stated = new ArrayList<>();
         if (!claims.isEmpty()) {
-            stated.add(new StatedTerms(id, name(INSTRUMENT), claims));
+            stated.add(new StatedTerms(id, name(INSTRUMENT), claims, true));
         }
         BigDecimal unit = value.ofOneWithNoPrice();
         if (unit != null) {

@@ -283,7 +283,7 @@ final class Planner {
         };
         String claims = meaning.claims().get(instrument);
         if (claims != null) {
-            before.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
+            before.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims, true));
         }
     }
 
