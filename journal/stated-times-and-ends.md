@@ -40,5 +40,23 @@ on it, and splits rename these symbols. The HTTP gateway asks the cluster only a
 ## What is left
 
 - A number that is reused within the precision of its times, or on the same date in rows with only a date, still looks like a copy. Both worlds send the same bytes.
-- A FIX bust with no TransactTime of its own is dated by its first sending.
+- Cash with no time that opens a foreign balance looks like a later movement with the same number and amount and no time.
+- An account that was defined before version 6 keeps its old rule, even if its positions come after the upgrade.
 - No rule here adds work for a plain fill or mark on the `ledger` thread. Times are compared only for repeats.
+
+## Review
+
+A second reader, a model, checked the change and every test that it altered. It found three faults, and saw a test of each fail before its fix.
+
+- **A withdrawn claim could hide a wrong currency.** The `load` command of 0.5.0 sends one claim about an undefined instrument for all the rows that make it. The shard dropped that claim
+  if its own trade had been busted, so the file's other rows went unchecked. A claim is now dropped only if its sender says that it speaks for one trade (`DropCopyInputsTest`).
+- **FIX dated a bust or correction by its sending** if it had no TransactTime of its own. That was the last guess of this kind. Such an amendment is now undated, as it would be in a file (`BookerTest`).
+- **A late copy of a request could leave an account `half_loaded` for good.** If two loads of one account overlapped, a copy of the first load's opening notice could arrive after that load had ended.
+  It then took the second load's next position for its own. The shard now knows that copy by its request id (`OpeningsTest`). 0.5.0 has this fault too. It would explain one failure of `BenchTest`
+  on an overloaded machine, where a loader's batches overlap in this way, but that run was not reproduced.
+
+Two tests had become weaker. `AnyOrderTest` had stopped sending undated amendments, and now runs every week both ways. In the manual's order, the undated weeks must have the right figures even where
+they are flagged `bust_after_statement`. It also excused any superseded input, and now excuses only prices. The other changed tests pin the new rules as strictly as they pinned the old.
+
+The tests of files had not been seen to fail, so their inputs were given to 0.5.0. It loaded `1,500` as 1 and a header record as a position, refused the side `BC`, left an unpadded OSI symbol in suspense,
+and called a close with a zone a duplicate.

@@ -617,7 +617,14 @@ class BookerTest extends BookerFixture {
 
     /** The trade is from noon, and the statement from 16:00. Only an amendment's own TransactTime can show that it came later. */
     @ParameterizedTest
-    @CsvSource({"H, 17:00:00, false", "H, 12:00:00, true", "H, , true", "G, 17:00:00, false", "G, 12:00:00, true", "G, , true"})
+    @CsvSource({
+        "H, 17:00:00, false",
+        "H, 12:00:00, true",
+        "H, , true",
+        "G, 17:00:00, false",
+        "G, 12:00:00, true",
+        "G, , true"
+    })
     void anAmendmentIsNotPlacedAgainstACutOffByItsSending(String type, @Nullable String time, boolean flagged) {
         book(report("17=1"));
         long cutOffNs = Times.toNs(dayZero.atTime(16, 0).toInstant(ZoneOffset.UTC));

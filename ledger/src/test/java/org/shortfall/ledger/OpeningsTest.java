@@ -29,6 +29,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Records;
 
 class OpeningsTest {
     private static final Instrument ES = Instrument.future("ES", 5900 * ONE, 50, 15_000 * ONE);
@@ -190,6 +191,19 @@ class OpeningsTest {
         assertThat(flagged("A")).containsExactly("A");
 
         desk.send(new LoadNotice("A", SECOND, true));
+        assertThat(flagged("A")).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfAnEndedLoadsFirstNoticeTakesNoPositionOfTheNextLoad() {
+        Records first = new Records(77, List.of(new LoadNotice("A", SECOND, false)));
+        desk.rig.apply(first);
+        desk.rig.apply(opening("X", 1), new LoadNotice("A", 2 * SECOND, false), new LoadNotice("A", SECOND, true));
+        desk.restart();
+
+        desk.rig.apply(first);
+        desk.rig.apply(opening("Y", 1), new LoadNotice("A", 2 * SECOND, true));
+
         assertThat(flagged("A")).isEmpty();
     }
 

@@ -398,10 +398,11 @@ public final class PlainShard {
 
     private Stream<Reason> halfLoaded(String account) {
         return unended.getOrDefault(account, false)
-                ? Stream.of(Reason.of(Reason.Cause.HALF_LOADED)
-                        .withInput("its opening")
-                        .withDetail(
-                                "once all its cash and positions are in, say so: load the last file with --complete"))
+                ? Stream.of(
+                        Reason.of(Reason.Cause.HALF_LOADED)
+                                .withInput("its opening")
+                                .withDetail(
+                                        "when all its cash and positions are in, end its opening with load --complete, with complete: true by HTTP, or with LoadNotice.endOfOpening in Java"))
                 : Stream.empty();
     }
 

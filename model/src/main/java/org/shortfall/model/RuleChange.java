@@ -44,6 +44,7 @@ public enum RuleChange {
     OPENINGS_ARE_ENDED(
             V6,
             "An account that opens with cash, a cut-off or positions is half loaded until an input ends its opening."),
+    LOADS_BEGIN_ONCE(V6, "A late copy of the request that began a load of positions does not begin that load again."),
     SUPERSEDED_PRICES(V6, "A price that a later one supersedes is refused, and is no longer called a duplicate."),
 
     // FIX sessions.

@@ -6,7 +6,12 @@ package org.shortfall.model;
  *
  * @param forOneTrade the claim may be dropped if its own trade has been withdrawn. Otherwise it also stands for other rows of a file
  */
-public record StatedTerms(ExecutionId id, String instrument, String terms, @Added(since = Version.V6, dispensable = true) boolean forOneTrade) implements Input.ForAccount {
+public record StatedTerms(
+        ExecutionId id,
+        String instrument,
+        String terms,
+        @Added(since = Version.V6, dispensable = true) boolean forOneTrade)
+        implements Input.ForAccount {
     /** The reason of a duplicate that raised no doubt, because its trade has been busted or moved. It speaks for no other trade. */
     public static final String WITHDRAWN = "its trade has been withdrawn";
 

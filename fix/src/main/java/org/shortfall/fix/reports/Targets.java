@@ -63,10 +63,7 @@ final class Targets {
             Step step = amended.needsItsTrade()
                     ? hold(target, meaning)
                     : amendment(
-                            amend(awaited, own.execId(), amended.figures(), target, 0),
-                            target,
-                            0,
-                            extras.charges());
+                            amend(awaited, own.execId(), amended.figures(), target, 0), target, 0, extras.charges());
             return step.and(forHolders(doubt, target.refs(), meaning));
         }
         ExecutionId trade = seen.getFirst().id();
@@ -192,8 +189,7 @@ final class Targets {
             Sighting summary = summaries.getFirst();
             long tradeNs = sightings.tradeOf(summary).map(Execution::timeNs).orElse(0L);
             Notice.Figures figures = amended.isBust() ? null : new Notice.Figures("", Quantity.ZERO, Decimals.ONE);
-            Report report =
-                    amend(summary.id(), ExecutionId.ofLeg(target.id().execId(), 0), figures, target, tradeNs);
+            Report report = amend(summary.id(), ExecutionId.ofLeg(target.id().execId(), 0), figures, target, tradeNs);
             return amendment(report, target, tradeNs, extras.charges());
         } catch (InvalidInputException e) {
             UnbookedReport doubt = doubt(
@@ -227,7 +223,8 @@ final class Targets {
                     leg.id(),
                     ExecutionId.ofLeg(target.id().execId(), reports.size() + 1),
                     figures,
-                    target, leg.timeNs()));
+                    target,
+                    leg.timeNs()));
             sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
         }
         return Step.of(reports).and(sent);
@@ -267,7 +264,8 @@ final class Targets {
     }
 
     /** An amendment may be sent long after it was made, so one with no time of its own is undated for a statement. */
-    private static Report amend(ExecutionId trade, String execId, Notice.@Nullable Figures figures, Notice.Target target, long tradeNs) {
+    private static Report amend(
+            ExecutionId trade, String execId, Notice.@Nullable Figures figures, Notice.Target target, long tradeNs) {
         boolean isUndated = !target.hasOwnTime(tradeNs);
         long madeNs = target.madeNs(tradeNs);
         ExecutionId id = trade.withExecId(execId);

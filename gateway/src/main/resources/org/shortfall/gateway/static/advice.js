@@ -13,7 +13,7 @@ const ENDINGS = {
     "shortfall load KINDcorrections FILE, or shortfall load KINDbusts FILE",
   rejected_report: "Have its source send the report again, or book it (shortfall load executions).",
   conflict: "Ask its source which copy is right. If it is the second, correct the first.",
-  half_loaded: "It ends when the account's load or statement has been finished.",
+  half_loaded: "Finish the account's load or statement. A new account's last file needs --complete.",
   undated_opening: "Reconcile the account with a statement (shortfall reconcile).",
   unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry or expires_at.",
   awaited_delivery:

@@ -75,7 +75,8 @@ public enum Wording {
     // Openings and statements.
     TERMS_MAY_HAVE_SPLIT("it is from before an opening or a statement, so check the option's terms, then confirm it"),
     LOAD_AGAIN("if it was interrupted, run it again"),
-    OPENING_NOT_ENDED("once all its cash and positions are in, say so: load the last file with --complete"),
+    OPENING_NOT_ENDED(
+            "when all its cash and positions are in, end its opening with load --complete, with complete: true by HTTP, or with LoadNotice.endOfOpening in Java"),
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),

@@ -141,11 +141,7 @@ public final class RecordsApplier {
                 reach(state.calendar.bodyNs());
             }
             Subject subject = Subject.of(input);
-            // An input that sets a value has no identity of its own, and a claim leaves none once it has ended. So
-            // their
-            // repeats are recognised by the request id.
-            boolean isKnownByRequest = subject != null
-                    || (input instanceof StatedTerms && state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS));
+            boolean isKnownByRequest = subject != null || leavesNoIdentity(input);
             // Cash with no time would flag its account as a repeat, though a client has only resent its request.
             boolean isUndatedCash = input instanceof CashMovement cash
                     && cash.timeNs() == 0
@@ -174,6 +170,15 @@ public final class RecordsApplier {
         done.or(doneBefore);
         state.requests.remember(new RecentRequests.Request(records.requestId(), done, refused));
         verdicts.setNumber(acceptance.finish());
+    }
+
+    /** Nothing is kept of a claim or a load that has ended. So their late copies, like those of terms, are known by the request id. */
+    private boolean leavesNoIdentity(Input input) {
+        return switch (input) {
+            case StatedTerms _ -> state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS);
+            case LoadNotice notice -> !notice.ended() && state.versions.has(RuleChange.LOADS_BEGIN_ONCE);
+            default -> false;
+        };
     }
 
     /** A question may yet change the outcome. A trade leaves the same state as it does in postings, which have no request id. */

@@ -62,7 +62,9 @@ final class RandomWeeks {
         }
         events.sort(Comparator.comparingInt(Event::time));
         List<Week.Trait> traits = (isWide ? List.of(Week.Trait.values()) : PLAIN_TRAITS)
-                .stream().filter(trait -> trait != Week.Trait.UNDATED_AMENDMENTS && chance(0.5)).toList();
+                .stream()
+                        .filter(trait -> trait != Week.Trait.UNDATED_AMENDMENTS && chance(0.5))
+                        .toList();
         week = new Week(List.copyOf(events), Firm.OPTIONS, traits, Map.of(), List.of());
     }
 

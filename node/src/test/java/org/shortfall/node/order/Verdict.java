@@ -69,7 +69,8 @@ record Verdict(String account, Kind kind, String why) {
             }
             List<String> differences = ending.figures().differencesFrom(right);
             List<Reason> doubts = ending.margin().reasons();
-            if (ending.margin().incomplete() && (doubts.isEmpty() || !doubts.stream().allMatch(excusesNothing))) {
+            if (ending.margin().incomplete()
+                    && (doubts.isEmpty() || !doubts.stream().allMatch(excusesNothing))) {
                 List<String> reasons = doubts.stream().map(Reason::message).toList();
                 verdicts.add(new Verdict(account, Kind.FLAGGED, String.join("; ", reasons)));
             } else if (differences.isEmpty()) {

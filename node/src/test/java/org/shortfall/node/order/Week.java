@@ -66,7 +66,8 @@ record Week(
     }
 
     Week with(List<Trait> more) {
-        return new Week(events, options, Stream.concat(traits.stream(), more.stream()).toList(), arrivals, faults);
+        return new Week(
+                events, options, Stream.concat(traits.stream(), more.stream()).toList(), arrivals, faults);
     }
 
     /** Takes out an option, a trait or a fault. */

@@ -33,7 +33,9 @@ public record UncheckedTerms(Sections state) {
     private static final Pattern SEQUENCE = Pattern.compile("[1-9][0-9]{0,17}");
 
     public Verdict take(StatedTerms stated) {
-        if (state.versions.has(RuleChange.CLAIMS_END_WITH_THEIR_TRADES) && stated.forOneTrade() && isWithdrawn(stated)) {
+        if (state.versions.has(RuleChange.CLAIMS_END_WITH_THEIR_TRADES)
+                && stated.forOneTrade()
+                && isWithdrawn(stated)) {
             return new Verdict(Outcome.DUPLICATE, StatedTerms.WITHDRAWN);
         }
         StoredReason reason = StoredReason.of(Reason.Cause.CHANGED_TERMS)

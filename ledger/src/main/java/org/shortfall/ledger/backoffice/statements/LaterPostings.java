@@ -120,9 +120,8 @@ public final class LaterPostings implements PostingSink {
                 }
                 List<Traded> all = amendments.computeIfAbsent(amended.account(), _ -> new ArrayList<>());
                 all.add(amended.trade());
-                // The statement can't allow for one that was made later, so it must explain no difference. Its
-                // holding's
-                // breaks are still held back, as the statement may have an earlier correction that this one replaced.
+                // The statement can't allow for one that was made later, so it must explain no difference. The
+                // holding's breaks are still held back, as the statement may have a correction that this replaced.
                 if (amended.dating() == DatedPostings.Dating.STATED) {
                     all.add(amended.trade().opposite());
                 }
