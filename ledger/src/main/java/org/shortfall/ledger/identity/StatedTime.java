@@ -2,7 +2,6 @@ package org.shortfall.ledger.identity;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.shortfall.ledger.legacy.LooseTimes;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.Original;
 
