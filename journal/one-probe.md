@@ -58,9 +58,19 @@ took 246 s under 0.5.0, with a build running beside it for part of that time, an
 - An account with several sources can't use the ceilings, so its ids need the filters in memory even if they count upwards. A whole day of them was not tried.
 - An ExecID that other sources really have, for the same account and side, costs a read of each such record. A sender with 256 sources can make each of its rows cost that many reads.
 - The tables of numbered fills have their own hashes, which still have no key.
-- At scale 1, on a disturbed host, a shard then took 277,000 executions a second with cores to spare. The admission window counts bytes, and an execution has about three
-  times a numbered fill's, so the window may be the limit. [A patch](prototypes/window-for-executions.patch) charges executions a third of their bytes. It compiles, and has not been
-  timed or tested. It would also let three times as many bytes queue on a narrow link.
+
+## The rate at scale 1, and a wrong guess about the admission window
+
+The first run of `bench --scale 1 --ids text` took only 277,000 executions a second, on a disturbed host. The admission window counts bytes, and an execution has about
+three times a numbered fill's, so we took the window for the limit. [A patch](prototypes/window-for-executions.patch) charges each execution as a numbered fill.
+It was timed alternately with its parent, 4ff66edd, on an undisturbed 32-core machine, with seeds 5200 to 5202. No answer was wrong.
+
+| | Executions a second | Fill p99, ms | Tick p99, ms | Stale answers, % |
+|---|---|---|---|---|
+| Without it | 400,223; 399,725; 399,881 | 123; 90; 143 | 162; 130; 174 | 0; 0.12; 0.40 |
+| With it | 399,983; 400,666; 399,978 | 115; 106; 528 | 157; 181; 315 | 0.32; 0.08; 3.56 |
+
+The host had been the limit. The patch gained nothing and its worst run was far worse, so it was not kept.
 
 ## A second reading
 
