@@ -295,10 +295,22 @@ final class FixReceiver {
             }
         }
         boolean isJournaled = copies.stream().anyMatch(copy -> copy.latest().state() != SessionProgress.State.OPENING);
-        if (!isJournaled && !all.contains(last)) {
+        if (!isJournaled && !all.contains(last) && all.stream().noneMatch(this::standsForOwnFile)) {
             all.addFirst(last);
         }
         return all;
+    }
+
+    /**
+     * Whether the node's file has only the numbers that followed this journaled Logon, and no report. A connection that went on
+     * from the file would not ask for that Logon's number, so if it died too, no later one could account for the Logon.
+     */
+    private boolean standsForOwnFile(Earlier opening) {
+        return last.connection() == Earlier.FROM_FILE
+                && !last.bookmark().landmark().isKnown()
+                && opening.isOurs()
+                && opening.logonNumber() != 0
+                && opening.logonNumber() < last.bookmark().next();
     }
 
     /** A shard that lags may not have heard that a connection which logged out has been taken up. */

@@ -78,9 +78,6 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After nodes die and connections are cut in quick succession, a Logon is taken for a new sequence",
-            withExceptions = AssertionError.class)
     void severalLogonsInQuickSuccessionFlagNobody() {
         try (VenueRun run = new VenueRun(5566, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
             assertThat(run.play()).isEqualTo(4);
@@ -127,20 +124,20 @@ class AnyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No later connection takes up the first Logon, of which only the opening is journaled",
-            withExceptions = AssertionError.class)
     void aNodeThatDiesAtTwoLogonsInARowFlagsNobody() {
         play(202138, Conduct.WELL_BEHAVED);
     }
 
     @Test
+    void aConnectionThatAShardHearsOfAfterItsSuccessorFlagsNobody() {
+        play(28442, Conduct.WELL_BEHAVED);
+    }
+
+    @Test
     @ExpectedToFail(
-            value =
-                    "A shard that was stalled hears of a connection after the one that continues it, and takes it for another sequence",
+            value = "A shard that was stalled hears of two connections in the wrong order, before the later has caught up",
             withExceptions = AssertionError.class)
     void connectionsThatAShardHearsOfOutOfOrderFlagNobody() {
-        play(28442, Conduct.WELL_BEHAVED);
         play(28285, Conduct.WELL_BEHAVED);
     }
 

@@ -51,7 +51,7 @@ class RenumberingTest {
     }
 
     private void assertQuietAndExact() {
-        assertThat(cluster.gaps()).isEmpty();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
         for (String account : ACCOUNTS) {
             assertThat(cluster.shardOf(account).figures(account)).isEqualTo(trades.figures(account));
         }

@@ -36,7 +36,7 @@ class SecondCopyTest {
         first = declare(SESSION.withDelivery(null, resends, hours, null, null));
         second = declare(SECOND_COPY.withDelivery(secondsCopy, resends, hours, null, null));
         time.every(100, () -> {
-            assertThat(cluster.gaps()).as("gaps at %d ms", time.nowMs()).allMatch(_ -> !mustBeQuiet);
+            assertThat(cluster.otherFlags(trades)).as("gaps at %d ms", time.nowMs()).allMatch(_ -> !mustBeQuiet);
             return true;
         });
     }
@@ -109,7 +109,7 @@ class SecondCopyTest {
         time.pass(A_WHILE);
         cluster.shards.getLast().comeBack();
         time.pass(A_WHILE);
-        assertThat(cluster.gaps()).isEmpty();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
     }
 
     @Test
@@ -142,7 +142,7 @@ class SecondCopyTest {
         cluster.assertFlagged();
         cluster.logOn(first, "b1");
         time.pass(A_WHILE);
-        assertThat(cluster.gaps()).isEmpty();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
         cluster.assertExactUnlessFlagged(trades);
     }
 

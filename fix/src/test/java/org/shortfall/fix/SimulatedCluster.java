@@ -50,11 +50,17 @@ final class SimulatedCluster implements AutoCloseable {
         return shards.get(config.shardOf(account) - 1);
     }
 
-    /** The flags of all accounts that are not about the order of a trade's corrections. */
-    List<Reason> gaps() {
+    /** The account's flags, other than those of the trades whose corrections the venue has really left unordered. */
+    List<Reason> otherFlags(String account, VenueTrades trades) {
+        return shardOf(account).margin(account).reasons().stream()
+                .filter(reason -> trades.unorderedTrades()
+                        .noneMatch(trade -> reason.input().startsWith("the corrections of execution " + trade + " ")))
+                .toList();
+    }
+
+    List<Reason> otherFlags(VenueTrades trades) {
         return ACCOUNTS.stream()
-                .flatMap(account -> shardOf(account).margin(account).reasons().stream())
-                .filter(reason -> reason.cause() != Reason.Cause.CONFLICT)
+                .flatMap(account -> otherFlags(account, trades).stream())
                 .toList();
     }
 

@@ -101,7 +101,7 @@ class UnprovenLogonTest {
         logOn(declared, true);
         cutWhenIdle(count);
         returnElsewhere();
-        assertThat(cluster.gaps()).isEmpty();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
     }
 
     @Test
@@ -128,6 +128,6 @@ class UnprovenLogonTest {
     void aVenueThatNeverResendsIsQuietAfterALogout() {
         logOutWhenIdle();
         returnElsewhere();
-        assertThat(cluster.gaps()).isEmpty();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
     }
 }

@@ -90,22 +90,18 @@ final class VenueRun implements AutoCloseable {
         copies.forEach(ModelCopy::logOnForGood);
         time.pass(PROMISED);
         check();
-        if (!isUnruly
-                && copies.stream().noneMatch(copy -> copy.mayBeFlagged)
-                && ACCOUNTS.stream().noneMatch(trades::mayFlag)) {
+        if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
             // A dead connection that was accepted late has a gap until its heartbeats are missed.
-            if (unflagged() < ACCOUNTS.size()) {
+            if (ACCOUNTS.stream().anyMatch(account -> !falseFlags(account).isEmpty())) {
                 time.pass(Duration.ofMinutes(1));
                 check();
             }
-            copies.forEach(copy -> assertThat(copy.venue.rejects).as("rejects").isEmpty());
-            ACCOUNTS.forEach(account ->
-                    assertThat(otherFlags(account)).as("flags of " + account).isEmpty());
-            if (copies.size() == 1 && trades.repeatsTradeTimes()) {
-                ACCOUNTS.forEach(account -> assertThat(cluster.shardOf(account).figures(account))
-                        .as("figures of " + account)
-                        .isEqualTo(trades.figures(account)));
+            if (ACCOUNTS.stream().noneMatch(trades::mayFlag)) {
+                copies.forEach(
+                        copy -> assertThat(copy.venue.rejects).as("rejects").isEmpty());
             }
+            ACCOUNTS.forEach(account ->
+                    assertThat(falseFlags(account)).as("flags of " + account).isEmpty());
         }
         return unflagged();
     }
@@ -113,15 +109,14 @@ final class VenueRun implements AutoCloseable {
     private long unflagged() {
         return ACCOUNTS.stream()
                 .filter(account -> !cluster.shardOf(account).margin(account).incomplete()
-                        || otherFlags(account).isEmpty())
+                        || cluster.otherFlags(account, trades).isEmpty())
                 .count();
     }
 
-    /** All but those of the trades whose corrections the venue has really left unordered. */
-    private List<Reason> otherFlags(String account) {
-        return cluster.shardOf(account).margin(account).reasons().stream()
-                .filter(reason -> trades.unorderedTrades()
-                        .noneMatch(trade -> reason.input().startsWith("the corrections of execution " + trade + " ")))
+    /** Reports that flag their own account excuse neither a gap nor another account's flag. */
+    private List<Reason> falseFlags(String account) {
+        return cluster.otherFlags(account, trades).stream()
+                .filter(reason -> !trades.mayFlag(account) || reason.input().startsWith("gap "))
                 .toList();
     }
 
@@ -173,8 +168,17 @@ final class VenueRun implements AutoCloseable {
         time.trace("check");
         boolean hasUnsignedReports =
                 copies.stream().anyMatch(copy -> copy.hasUnsignedReports) && !(isAlwaysDue && copies.size() == 1);
-        if (!hasUnsignedReports) {
-            cluster.assertExactUnlessFlagged(trades);
+        if (hasUnsignedReports) {
+            return;
+        }
+        cluster.assertExactUnlessFlagged(trades);
+        // The flag of unordered corrections must not hide a lost report. One copy's order of sending ranks them rightly.
+        if (copies.size() == 1 && trades.repeatsTradeTimes()) {
+            ACCOUNTS.stream()
+                    .filter(account -> cluster.otherFlags(account, trades).isEmpty())
+                    .forEach(account -> assertThat(cluster.shardOf(account).figures(account))
+                            .as("figures of " + account)
+                            .isEqualTo(trades.figures(account)));
         }
     }
 

@@ -53,6 +53,8 @@ public enum RuleChange {
             "A gap flags only the accounts that its source's sessions list, and another copy can stand in for a session."),
     FIRST_LOGON_AFTER_UPGRADE(
             V6, "A session that last ran before version 5 has a gap unless its next Logon starts a new sequence."),
+    LATE_CONNECTION_CONTINUED(
+            V6, "A connection that a shard hears of after the one that continues it is not taken for a new sequence."),
 
     // FIX reports.
     DECLARED_SPREADS(

@@ -39,7 +39,8 @@ final class Session {
         this.gaps = gaps;
     }
 
-    Verdict take(SessionProgress report, long epochNs) {
+    /** @param looksForSuccessor see {@link #takeUpBySuccessor} */
+    Verdict take(SessionProgress report, long epochNs, boolean looksForSuccessor) {
         Connection own =
                 first(each -> each.latest.connection() == report.connection()).orElse(null);
         if (own != null && report.serial() <= own.latest.serial()) {
@@ -50,6 +51,7 @@ final class Session {
             noteGrowth();
         }
         List<Long> continuedBefore = own == null ? List.of() : own.latest.continues();
+        boolean isNew = own == null;
         if (own == null) {
             own = new Connection(report);
             own.heardNs = report.isSecondHand() ? epochNs - Connection.LEASE_NS : own.heardNs;
@@ -65,6 +67,9 @@ final class Session {
                     && overtakerOf(earlier).orElse(own).equals(own)) {
                 takeUp(own, earlier);
             }
+        }
+        if (isNew && looksForSuccessor) {
+            takeUpBySuccessor(own);
         }
         if (report.state() == State.ABANDONED) {
             connections.remove(own);
@@ -103,6 +108,12 @@ final class Session {
             own.provedNs = Math.max(own.provedNs, earlier.provedNs);
         }
         earlier.close(Standing.REPLACED);
+    }
+
+    /** A shard that was stalled may first hear of a connection after the one that continues it. */
+    private void takeUpBySuccessor(Connection late) {
+        first(each -> each.isOpen() && each.latest.continues().contains(late.latest.connection()))
+                .ifPresent(successor -> takeUp(successor, late));
     }
 
     /** A node sends its reports in order, so none can be late for a connection before its last of the same standing. */
