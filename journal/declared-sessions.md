@@ -63,9 +63,21 @@ ran twice each way, on four cores that were also running the venue model. Outsid
 
 - A venue that is absent within its hours, and returns with a reset that discards what it had queued, ends its own gap. A venue that is only late sends the same Logon.
 - A node that is killed while it dials within the hours, or with `hours = "none"`, still leaves a gap.
-- A node that dies at two Logons in a row can still raise a false loss. `AnyVenueTest` has the expected failure.
-- So can a shard that stalls for over 5 s while the venue cuts connections in silence and moves, as it then hears of them out of order (well-behaved seeds 28285 and 28442, an expected failure).
-  In 28442 a connection arrives after the one that continues it, and is never marked as continued. In 28285 the later of two is taken for the older. Both causes were read from the traces, and no fix was tried.
-- Seed 5566 of the well-behaved venue of spreads raises a false loss too. Its trace was not read.
+- A shard that stalls for over 5 s while the venue cuts connections in silence and moves can raise a false loss, as it takes the later of two connections for the older
+  (well-behaved seed 28285, an expected failure). Trusting the one that continues a Logout would be unsafe, since a new sequence continues a Logout too.
 
-Seeds 20,000 to 29,999 were played in all seven ways on the final rules. The three with two copies, and the one with spreads, had no failure. With one copy, the failures are those above: 27509, 28285 and 28442.
+Seeds 20,000 to 29,999 were played in all seven ways before the second reading. The three with two copies, and the one with spreads, had no failure. With one copy, the failures were 27509, 28285 and 28442.
+
+## A second reading
+
+A second reader, a model, checked this work, and fixed two false losses.
+
+| Seed, well-behaved | Cause | Fix |
+|---|---|---|
+| 5566 with spreads, 202138 | The node died at a session's first Logon. Its next connection went on from the node's own file, so it did not ask for that Logon's number. That connection died too, and no later one could account for the first | The file is ignored when it adds only numbers to a Logon that the journal has |
+| 28442 | A stalled shard heard of a connection after its successor, and took it for a new sequence | The successor takes it up when it arrives |
+
+Two changed tests had become weaker, and are strict again. The pinned seeds each state how they end. `RenumberingTest`, `SecondCopyTest` and `UnprovenLogonTest` allowed any `conflict`, and
+now allow only that of a trade which the model itself finds unordered. The other changed tests pin rules that are gone, and their replacements are as strict.
+
+The loss of seeds 4960, 27509 and 50498 has no fix. The venue discards reports that it queued after a Logout, and sends the very messages of a venue that queued none.

@@ -52,3 +52,29 @@ A plain fill with an order gains one comparison of its time with the upgrade's. 
 - The stricter venue model flagged linked captures that had times of their own. An alias on its way to the shard hid its trade from the gateway,
   which then took the trade's time for unknown. That fault was older, and had changed no figure.
 - A broker's export in the tests gave an option by its month alone, so files have `--monthly-options` too.
+
+## A second reading
+
+A second reader, a model, checked this work. `AnyVenueTest` excuses three flags that it did not before. Each follows from having no guess:
+
+| Flag | Why it must stay |
+|---|---|
+| Different corrections on one copy, which neither references nor their own times put in order | A resend as a new message looks like a later correction |
+| A leg's bust under a charged summary | No report gives a leg's share of the charges |
+| A venue that declares `both`, and amends only its summaries | Only matching by figures could say which legs are meant |
+
+The model had stopped checking every flag of a run if any account had such an excuse. It now excuses only that account, and never a gap. With one copy, the flag of unordered
+corrections no longer excuses wrong figures at any check of a venue that repeats its trades' times. `GapTest`'s unmarked leg pinned the matching, and now declares `both`.
+
+A foreign settlement stays flagged and unbooked, for the reason given above.
+
+Three real nodes were upgraded one at a time from 0.5.0, with sessions of plain fills, of summaries and of both forms that moved between old and new nodes.
+No figure was wrong without a flag, and sending the rejected summaries again made every figure exact. That trial, and reading the code after it, found four faults in the charges of an order that spans the upgrade.
+`OrderSummaryTest` failed on each before its fix.
+
+- An order that went on being charged on its summaries was flagged for nothing.
+- One that went on being charged on its legs was not flagged, though one spread could be charged in both forms.
+- The doubt shared its wording with one of version 5, so the bust of an older spread ended it.
+- A summary that was sent again after the upgrade could repeat the charges of legs with other OrderIDs, with no flag.
+
+A charged order's first fill now reads one more note, only in a cluster that has been upgraded. That was not timed.

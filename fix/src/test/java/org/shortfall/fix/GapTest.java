@@ -46,7 +46,7 @@ class GapTest {
     }
 
     private static FixSession session(String name) {
-        return FixSession.of(name, "4.4", name);
+        return FixSession.of(name, "4.4", name).withReports("both", null);
     }
 
     private RawVenue logOn(String name) throws Exception {
@@ -175,7 +175,6 @@ class GapTest {
             venue.send(3, "4", "43=Y|123=Y|36=4|");
             venue.awaitSaved(6);
             assertBooked("LEG", 1, 0);
-            assertThat(cluster.margin("LEG").incomplete()).isTrue();
             venue.send(7, "8", "37=O|" + fill("LEG", "2").replace("ACME", "BETA"));
             venue.awaitSaved(8);
             assertBooked("LEG", 2, 0);

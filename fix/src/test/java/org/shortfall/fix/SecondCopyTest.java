@@ -36,7 +36,9 @@ class SecondCopyTest {
         first = declare(SESSION.withDelivery(null, resends, hours, null, null));
         second = declare(SECOND_COPY.withDelivery(secondsCopy, resends, hours, null, null));
         time.every(100, () -> {
-            assertThat(cluster.otherFlags(trades)).as("gaps at %d ms", time.nowMs()).allMatch(_ -> !mustBeQuiet);
+            assertThat(cluster.otherFlags(trades))
+                    .as("gaps at %d ms", time.nowMs())
+                    .allMatch(_ -> !mustBeQuiet);
             return true;
         });
     }

@@ -172,7 +172,8 @@ final class VenueRun implements AutoCloseable {
             return;
         }
         cluster.assertExactUnlessFlagged(trades);
-        // The flag of unordered corrections must not hide a lost report. One copy's order of sending ranks them rightly.
+        // The flag of unordered corrections must not hide a lost report. One copy's order of sending ranks them
+        // rightly.
         if (copies.size() == 1 && trades.repeatsTradeTimes()) {
             ACCOUNTS.stream()
                     .filter(account -> cluster.otherFlags(account, trades).isEmpty())

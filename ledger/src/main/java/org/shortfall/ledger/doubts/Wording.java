@@ -50,7 +50,8 @@ public enum Wording {
     CHARGES_OF_SUMMARIES("the charges of summaries of source %s (%s)"),
     MAY_BE_CHARGED_TWICE(
             "no fill has the OrderID of a charged summary, so the charges of other fills may be those of its legs"),
-    CHARGED_ON_ANOTHER_DATE("its fills were charged earlier, and this total may include that"),
+    LATER_CHARGES_OF_ORDER("the later charges of order %s of source %s (%s)"),
+    CHARGED_ON_ANOTHER_DATE("they may repeat charges that were booked on an earlier date, or before the upgrade"),
     BUSTED("the bust of %s"),
     LEG_BUSTED("the fill may be part of a spread or an order whose total charges are still booked"),
     LEGS("the legs of %s"),

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.legacy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Charges;
 import org.shortfall.ledger.backoffice.bookings.Notes;
 import org.shortfall.ledger.backoffice.bookings.RestatedCharges;
+import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -15,8 +17,10 @@ import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RuleChange;
@@ -97,9 +101,18 @@ public final class MatchedCharges {
                 || (hasBeenUpgraded() && orderOfTrade.of((ExecutionId) trade.id()) != null);
     }
 
-    /** Whether version 5 has booked charges of this order. */
-    public boolean hasCharged(ExecutionId report, String order) {
-        return hasBeenUpgraded() && !order(report, order).isFromSummaries.isEmpty();
+    /** Whether version 5 may have booked this trade's charges from a report in another form. */
+    public boolean mayHaveCharged(Execution trade, String order, boolean isOfSummary) {
+        Versions.Upgrade upgrade = state.versions.upgrade().orElse(null);
+        if (upgrade == null) {
+            return false;
+        }
+        Collection<Boolean> forms = order(trade.id(), order).isFromSummaries.values();
+        if (OrderSummary.isTotal(trade)) {
+            return !forms.isEmpty();
+        }
+        // A summary's legs may have other OrderIDs, and version 5 kept no record of the day's charged fills.
+        return forms.contains(!isOfSummary) || (OrderSummary.is(trade) && trade.timeNs() <= upgrade.timeNs());
     }
 
     private boolean hasBeenUpgraded() {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -64,26 +63,27 @@ final class OrderCharges {
         }
     }
 
+    /** What an earlier version has booked. */
+    interface EarlierCharges {
+        boolean mayHaveCharged(Execution trade, String order, boolean isOfSummary);
+    }
+
     private final KeptReports kept;
     private final Charges own;
     private final Charges ofSummaries;
     private final SummaryChecks checks;
-    private final BiPredicate<ExecutionId, String> wasChargedBeforeUpgrade;
+    private final EarlierCharges beforeUpgrade;
     private final RestatedCharges restated;
     private final Notes<Order> orders;
     private final Notes<String> orderOfTrade;
 
     OrderCharges(
-            KeptReports kept,
-            Charges own,
-            Charges ofSummaries,
-            SummaryChecks checks,
-            BiPredicate<ExecutionId, String> wasChargedBeforeUpgrade) {
+            KeptReports kept, Charges own, Charges ofSummaries, SummaryChecks checks, EarlierCharges beforeUpgrade) {
         this.kept = kept;
         this.own = own;
         this.ofSummaries = ofSummaries;
         this.checks = checks;
-        this.wasChargedBeforeUpgrade = wasChargedBeforeUpgrade;
+        this.beforeUpgrade = beforeUpgrade;
         restated = new RestatedCharges(kept, own);
         orders = new Notes<>(kept, "charges in ", Order.class);
         orderOfTrade = new Notes<>(kept, "order named by ", String.class);
@@ -101,7 +101,8 @@ final class OrderCharges {
             return book.apply(details.charges());
         }
         Order before = order(trade.id(), name);
-        if (form != Form.FILLS && before.bySort.isEmpty() && wasChargedEarlier(trade.id(), name, form)) {
+        boolean statesCharges = form == Form.TOTAL || chargeSomething(details.charges());
+        if (statesCharges && before.bySort.isEmpty() && wasChargedEarlier(trade, name, form)) {
             checks.doubtOrder(trade.id(), name, Wording.CHARGED_ON_ANOTHER_DATE);
         }
         Map<Boolean, List<Charge>> byIsOthers = details.charges().stream()
@@ -158,11 +159,11 @@ final class OrderCharges {
     }
 
     /** An order's total may be dated a day after its fills. */
-    private boolean wasChargedEarlier(ExecutionId report, String name, Form form) {
-        return wasChargedBeforeUpgrade.test(report, name)
+    private boolean wasChargedEarlier(Execution trade, String name, Form form) {
+        return beforeUpgrade.mayHaveCharged(trade, name, form != Form.FILLS)
                 || (form == Form.TOTAL
                         && LongStream.of(kept.days())
-                                .mapToObj(day -> order(report.onDay(day), name))
+                                .mapToObj(day -> order(trade.id().onDay(day), name))
                                 .anyMatch(order -> order.has(Form.FILLS) || order.has(Form.SUMMARIES)));
     }
 

@@ -98,7 +98,8 @@ final class SummaryChecks {
     }
 
     void doubtOrder(ExecutionId report, String order, Wording why) {
-        Phrase input = Phrase.of(Wording.CHARGES_OF_ORDER, order, report.source(), report.tradeDate());
+        // A bust of a spread from version 5 ends any doubt that has the wording CHARGES_OF_ORDER.
+        Phrase input = Phrase.of(Wording.LATER_CHARGES_OF_ORDER, order, report.source(), report.tradeDate());
         doubts.raise(accountOf(report), reason(input).withDetail(why));
     }
 

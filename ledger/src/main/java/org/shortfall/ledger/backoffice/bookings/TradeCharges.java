@@ -30,7 +30,7 @@ final class TradeCharges {
         own = new Charges(state, Charge.OF, book, bookLate);
         ofSummaries = new Charges(state, "summary's charges of ", book, bookLate);
         version5 = new MatchedCharges(state, own);
-        orders = new OrderCharges(state.reports, own, ofSummaries, checks, version5::hasCharged);
+        orders = new OrderCharges(state.reports, own, ofSummaries, checks, version5::mayHaveCharged);
     }
 
     void noteNew(Execution trade) {

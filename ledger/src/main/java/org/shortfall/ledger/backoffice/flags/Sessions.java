@@ -50,7 +50,8 @@ public final class Sessions implements Section {
                     Phrase.of(Wording.UNCHECKED_ACROSS_UPGRADE, report.source()));
         }
         state.leases.handOver(report);
-        Verdict verdict = session.take(report, state.calendar.nowNs(), state.versions.has(RuleChange.LATE_CONNECTION_CONTINUED));
+        Verdict verdict =
+                session.take(report, state.calendar.nowNs(), state.versions.has(RuleChange.LATE_CONNECTION_CONTINUED));
         askForEpoch();
         return verdict;
     }
