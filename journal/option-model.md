@@ -58,3 +58,21 @@ Two weekdays for a price by hand was a guess, and so was never doubting a quiet 
 - A `good_until` is stored beside its price's time, so a later price can't inherit it. For an opening price it is a term, as that price is one.
 - The earlier objection still holds for a firm that states nothing: one held price by hand makes its firm-wide lists stale. The reason names the price and the missing column.
 - The default for bonds and options is 28 days. A shorter one would flag an ordinary bond book, and no data was at hand to choose it by.
+
+## Review
+
+A second reader, a model, checked the pricer against a separate one in SciPy, written from the manual and the rules in the code, on 5,000 positions. They had strikes from half to twice the underlying,
+up to two years to run, rates from -0.75% to 5%, both styles, quotes in pence, yen and francs, and futures near zero. All but ten agreed within two cents and a millionth, and none was flagged `contradicted_rates`.
+Those ten were two-year American options whose rates give way to the mark, a rule that the check left out. `OptionCasesTest` keeps six of the others.
+
+It also compared 1,242 positions in American options with a binomial tree of 400 steps, for one contract on a stock at 100. The mean error of a requirement was 13.28, against 13.97 under version 5.
+The worst was the same under both: a short two-year put at 115 needs 770.86, where the tree gives 952.36.
+
+One hole is kept as an expected failure in `ModelFitsTheMarkTest`. If the index of the first case above states an `interest_rate` of 0, the put's mark is within the tolerance, and the fund is not flagged, although the model then has no volatility.
+Flagging every European mark with no time value would flag deep options on an ordinary day, and any narrower rule needs a least plausible volatility, for which there were no data.
+
+The changed tests are as strict as before. Those that pinned a stated volatility's precedence, or two weekdays for a price by hand, still run under version 5.
+
+The review also found that a restart could change a replica's state hash. When a clock was corrected, or a mark replaced a price that had no date, an instrument with a `max_quiet` could become overdue sooner
+than its scheduled review. A restored replica flagged it at once, and a running one did not. `QuietPricesTest.aReplicaThatKeepsRestoringSnapshotsHasTheSameState` failed at its second seed. Such an instrument is now judged at each of its marks.
+Applying an epoch of 3,000 marks through the test rig took 244 ns a mark with that term on every instrument, against 202 ns without it (the best of 300 epochs, on a busy machine). A book that states no `max_quiet` does no more work than before.

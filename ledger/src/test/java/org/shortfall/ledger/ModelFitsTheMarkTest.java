@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -90,6 +91,17 @@ class ModelFitsTheMarkTest {
             assertThat(feed.doubts(account)).isEqualTo(isFlagged ? List.of(CONTRADICTED_RATES) : List.of());
         }
         assertThat(feed.doubts(byRules)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a wrong rate that gives the mark within the tolerance leaves no volatility, and raises no flag",
+            withExceptions = AssertionError.class)
+    void soDoesARateThatIsWronglyStatedAsZero() {
+        PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT);
+
+        assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED)))
+                .contains(CONTRADICTED_RATES);
     }
 
     @Test

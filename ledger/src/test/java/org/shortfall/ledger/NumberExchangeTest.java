@@ -43,9 +43,13 @@ class NumberExchangeTest {
     private final Rig[] rigs = new Rig[SHARDS + 1];
 
     NumberExchangeTest() {
+        startShards(Version.CURRENT);
+    }
+
+    private void startShards(Version version) {
         for (int shard = 1; shard <= SHARDS; shard++) {
             rigs[shard] = Rig.restored(shard, new Rig(1, 1, Version.V4).snapshot().chunks, 1, 1);
-            rigs[shard].apply(new Activation(Version.CURRENT));
+            rigs[shard].apply(new Activation(version));
             rigs[shard].apply(SharedNumbers.none(shard, SHARDS));
             rigs[shard].apply(stock("X", 1), account("A", 0), account("B", 0));
         }
@@ -208,6 +212,16 @@ class NumberExchangeTest {
 
         assertThat(causes(2, "B")).containsExactly(Reason.Cause.BOOKED_TWICE);
         assertThat(causes(2, "A")).isEmpty();
+    }
+
+    @Test
+    void underVersion5ALostFillThatAChildHasFromItsParentFlagsNobody() {
+        startShards(Version.V5);
+        save(2, 5, "A");
+
+        saveAfterALostFork();
+
+        assertThat(causes(1, "A")).isEmpty();
     }
 
     /** The child's original can't be told from another fill with that number, so the flag is false, and is accepted. */

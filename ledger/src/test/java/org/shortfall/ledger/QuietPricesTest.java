@@ -5,6 +5,7 @@ import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,6 +102,39 @@ class QuietPricesTest {
 
         market.define("X max_quiet=1");
         assertThat(causes()).isEmpty();
+    }
+
+    /** A restored replica looks at every limit at once, so one that has kept running must not have missed any. */
+    @Test
+    void aReplicaThatKeepsRestoringSnapshotsHasTheSameState() {
+        for (long seed = 0; seed < 100; seed++) {
+            playWithLateAndEarlyTicks(seed);
+        }
+    }
+
+    private static void playWithLateAndEarlyTicks(long seed) {
+        Random random = new Random(seed);
+        Desk running = new PortfolioDesk("X kind=stock price=100 max_quiet=0.125").desk;
+        PortfolioDesk restoring = new PortfolioDesk("X kind=stock price=100 max_quiet=0.125");
+        for (long step = 1, nowNs = restoring.nowS * SECOND; step <= 12; step++) {
+            nowNs += random.nextInt(60) * 60L * SECOND;
+            long pricedNs = nowNs + random.nextInt(-6, 3) * 3600L * SECOND;
+            Marks.Builder marks = new Marks.Builder(1);
+            Epoch epoch = new Epoch(
+                    nowNs,
+                    0,
+                    0,
+                    random.nextInt(5) == 0 ? nowNs : Epoch.KEEP_DATES,
+                    (random.nextInt(3) == 0 ? marks.add(0, price("100"), pricedNs) : marks).build(),
+                    List.of(),
+                    random.nextBoolean() ? List.of(new Mentions("main", List.of(0))) : List.of());
+            running.rig.apply(epoch);
+            restoring.desk.rig.apply(epoch);
+            restoring.desk.restart();
+            assertThat(restoring.desk.rig.snapshot().hash)
+                    .as("seed %d, step %d", seed, step)
+                    .isEqualTo(running.rig.snapshot().hash);
+        }
     }
 
     private void name(long tickedDaysAgo) {

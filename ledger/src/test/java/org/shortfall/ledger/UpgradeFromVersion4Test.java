@@ -9,6 +9,7 @@ import static org.shortfall.ledger.Inputs.stock;
 
 import java.time.LocalDate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
@@ -61,6 +62,19 @@ class UpgradeFromVersion4Test {
         desk.send(tooLarge);
 
         assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "release 0.4.0 kept no record of a refused action, and nothing checks that the actions are loaded again",
+            withExceptions = AssertionError.class)
+    void andAlsoIfThatStepIsLeftOut() {
+        desk.fill("A", "X", 10, "50", 10);
+        desk.send(new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND));
+        upgrade();
+
+        assertThat(doubts(desk, "A")).isNotEmpty();
     }
 
     private void bookByHand(String execId) {

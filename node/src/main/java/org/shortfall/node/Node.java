@@ -190,7 +190,8 @@ public final class Node implements AutoCloseable {
         if (isRunning()) {
             hasStoodDown = true;
             LOG.error(
-                    "{} has been replaced by a later process of that name, and takes no more part in its shard. Turn this machine off for good",
+                    "{} has been replaced by a later process of that name, and takes no more part in its shard."
+                            + " Two machines run this node: turn the old one off for good. If this one is to stay, then restart its node",
                     config.name());
             running.close();
         }

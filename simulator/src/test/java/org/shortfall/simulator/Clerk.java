@@ -6,10 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.shortfall.ledger.MixedJournal;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
+import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Subject;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
@@ -39,7 +41,9 @@ final class Clerk {
         timeline = simulation.timeline;
         machines = simulation.machines;
         judge = simulation.judge;
-        unsent = new ArrayDeque<>(MixedJournal.of(seed, (int) (durationNs / STEP_NS), wallNs(), STEP_NS));
+        unsent = MixedJournal.of(seed, (int) (durationNs / STEP_NS), wallNs(), STEP_NS).stream()
+                .map(Clerk::vouchingForOverrides)
+                .collect(Collectors.toCollection(ArrayDeque::new));
         instruments = unsent.stream()
                 .flatMap(body -> body instanceof Records records ? records.inputs().stream() : Stream.empty())
                 .map(Subject::of)
@@ -48,6 +52,19 @@ final class Clerk {
                 .distinct()
                 .toList();
         timeline.every(STEP_NS, STEP_NS + 1, this::work);
+    }
+
+    /** An override with no {@code good_until} would keep its holders stale, and a healed cluster must be fresh. */
+    private static Body vouchingForOverrides(Body body) {
+        return body instanceof Records records
+                ? new Records(
+                        records.requestId(),
+                        records.inputs().stream()
+                                .map(input -> input instanceof PriceOverride override
+                                        ? override.goodUntil(Long.MAX_VALUE)
+                                        : input)
+                                .toList())
+                : body;
     }
 
     private void work() {

@@ -64,19 +64,21 @@ public final class QuietPrices {
     void afterEpoch(Epoch epoch, long beforeNs) {
         if (JournalDays.dayAt(beforeNs) != JournalDays.dayAt(state.calendar.nowNs())) {
             state.instruments.forEachListed(this::review);
-        } else if (!quiet.isEmpty()) {
+        } else if (!quiet.isEmpty() || !limited.isEmpty()) {
             Marks marks = epoch.marks();
             for (int row = 0; row < marks.size(); row++) {
-                if (marks.instrument(row) >= 0 && quiet.get(marks.instrument(row))) {
-                    review(marks.instrument(row));
+                int id = marks.instrument(row);
+                // A mark can make a price older, if it replaces one that had no date or was dated ahead.
+                if (id >= 0 && (quiet.get(id) || (limited.get(id) && isTooOld(id)))) {
+                    review(id);
                 }
             }
         }
-        boolean hasGoneBack = state.calendar.nowNs() < beforeNs;
-        if (hasGoneBack || state.calendar.nowNs() >= nextReviewNs) {
+        boolean isClockCorrected = state.calendar.nowNs() < beforeNs || epoch.undateAfterNs() != Epoch.KEEP_DATES;
+        if (isClockCorrected || state.calendar.nowNs() >= nextReviewNs) {
             nextReviewNs = Long.MAX_VALUE;
             limited.stream()
-                    .filter(id -> hasGoneBack || (!quiet.get(id) && isTooOld(id)))
+                    .filter(id -> isClockCorrected || (!quiet.get(id) && isTooOld(id)))
                     .forEach(this::review);
         }
     }
