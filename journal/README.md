@@ -70,6 +70,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [fills-in-a-worker.md](fills-in-a-worker.md): Booking fills in staged passes.
 - [epochs.md](epochs.md): What an epoch costs, what each change saved, and why the Vector API was not kept.
 - [other-engines.md](other-engines.md): Engines that do not push, and the netting at anchored marks that was too inexact.
+- [ground-for-a-new-engine.md](ground-for-a-new-engine.md): The interface that a second engine implements, and the harder books that judge it.
 - [stress.md](stress.md): Stressing the whole firm beside live traffic.
 
 ## Corporate actions

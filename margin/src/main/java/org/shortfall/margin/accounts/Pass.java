@@ -9,6 +9,8 @@ import java.util.BitSet;
 public final class Pass {
     /** Work that takes roughly 100 microseconds. */
     public static final int SLICE = 16_000;
+    /** What reaching an account costs, in the same units. */
+    public static final int ACCOUNT_WORK = 100;
 
     private final BitSet remaining;
     private final Visit visit;

@@ -27,7 +27,7 @@ final class Builder {
             batch[end] = (long) account << Integer.SIZE | instrument;
             batch[end + 1] = millionths;
             end += WIDTH;
-            if (!prefetcher.add(account, 0, instrument)) {
+            if (!prefetcher.add(account, instrument)) {
                 addBatch();
             }
         }

@@ -10,7 +10,7 @@ class CrashRehearsalTest {
     @Test
     void itIsAnOrdinaryBookThatEndsAsTheReferenceDoes() {
         Book book = CrashRehearsal.rehearsed();
-        assertThat(book.sortsSetAside()).isEmpty();
+        assertThat(SetAsideNets.sortsIn(book)).isEmpty();
         int lots = 0;
         for (int account = 0; book.hasAccount(account); account++) {
             assertThat(book.value(account)).isEqualTo(Reference.value(book.holdings(account), book.market()));

@@ -315,7 +315,7 @@ class NetBoundsTest {
     void aContractsLossThatWouldWrapToNothingIsSetAside() {
         int option = option(define(STOCK, ONE), 1 << 20, 0, -1L << 44);
         hold(account(Method.PORTFOLIO), option, "1");
-        assertThat(book.sortsSetAside()).containsExactly("CLASS");
+        assertThat(SetAsideNets.sortsIn(book)).containsExactly("CLASS");
     }
 
     @Test
@@ -325,9 +325,9 @@ class NetBoundsTest {
         for (long loss = ONE; loss <= Limits.MAX_PRICE; loss *= 2) {
             setVector(option, -loss);
         }
-        assertThat(book.sortsSetAside()).containsExactly("CLASS");
+        assertThat(SetAsideNets.sortsIn(book)).containsExactly("CLASS");
         setVector(option, -ONE);
-        assertThat(book.sortsSetAside()).isEmpty();
+        assertThat(SetAsideNets.sortsIn(book)).isEmpty();
     }
 
     @Test
@@ -380,7 +380,7 @@ class NetBoundsTest {
         book.setVectors(options, vectors);
         Arrays.stream(options).forEach(option -> plain.vectors.put(option, vectors[0]));
         check();
-        assertThat(book.sortsSetAside()).isEmpty();
+        assertThat(SetAsideNets.sortsIn(book)).isEmpty();
     }
 
     @Test
