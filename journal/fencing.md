@@ -29,7 +29,7 @@ Two flaws in the first design were found by the checkers:
 - Seed 48 of `RandomFaultsTest.alsoWhileArchivesHangAndLinksAreNarrow` stood down a node's only process. A power cut had lost a number before any disk synced it, the number was given out again, and a dead boot's greeting arrived late.
   A process now stands down only for a strictly higher number, from a sender that is not itself outranked.
 
-What is left: if the old machine starts its node again, that is a new boot with an outdated disk. It displaces the replacement and counts as the shard's one bad disk.
+What is left: if the old machine starts its node again, that is a new boot, and it displaces the replacement. [The review](#review) made its disk count as damaged.
 And if a site has been dark since before the replacement, and the partner's disk is lost too, no disk knows of the replacement, so the old process can vouch for the partner's empty disk.
 The model does not let the old process lead or vouch. `ReplacedMachineTest` covers the vouching.
 
@@ -63,3 +63,36 @@ The cost falls on a reshard that a recovery overtakes: the new shard must be att
 The extra writes shifted the simulation's seeds, and seed 61 of `SecondFaultTest` took over 3 s to heal. With fencing off, 20 of 6,000 seeds did the same. Each lost snapshot chunk doubled the estimate of the link's
 pace, which shrank the window and lengthened the next wait. A chunk that a later one has overtaken no longer counts as a slow link, and all 6,000 pass.
 Asking for such a chunk after a fixed 200 ms was tried first, and failed the test of a snapshot on a narrow link.
+
+## Review
+
+A second reader, a model, checked this work, and staged in `ReplacedMachineTest` the cases that had only been reasoned about. All three broke the rules.
+
+| Case | Outcome |
+|---|---|
+| The old machine starts its node again, while one peer lags and the other has lost its disk | It lost saved entries. Fixed: each node stores the number that each peer has said is on that peer's own disk. A boot that finds a lower one on its disk counts as damaged, so the shard waits for an operator |
+| The machine was replaced before fencing began | Both processes had no number, and the old one could vote. Fixed: a node numbers the process that it had already met |
+| A site has been dark since before the replacement, the partner's disk is lost, and the old process wakes up | It is an expected failure. No running node and no disk knows of the replacement, so the two see exactly what they would after a pause and one lost disk, from which they must recover |
+
+Comparing a disk's number with the highest that was given out would have needed no new field. But a boot can die before it syncs its number, so a power cut soon after
+two restarts would have made two sound disks count as damaged. The restarted machine still displaces its replacement, because it can't be told from a sole machine that was restored from an image.
+
+The new rule shows only a copy from before the node's latest start, and only to a peer that still has its own disk and heard that start. So two whole-machine images can still lose fills.
+
+Of the changed tests, three had become weaker:
+
+- `FoundingTest` had swapped its two copies for empty disks, which release 0.5.0 already refused. It has the copies again, and passes by the rule above. It now runs for a second before the lagging node is cut off, so that this node has heard the others' numbers.
+- The expected failure for an action that release 0.4.0 refused had been deleted, though nothing checks that the actions are loaded again. It is back, in `UpgradeFromVersion4Test`.
+- `NumberExchangeTest` no longer covered version 5's rule, which replay still needs. It does again.
+
+The others are as strict as before, or pin a rule that is gone. `PeerCertificatesTest` is new, and sees the folder's sync through the flight recorder.
+
+`SimulationTest` passed 8,000 seeds in each of its forms. Of 8,000 seeds of `SecondFaultTest`, seed 2351 took over 3 s to heal. Its node had been vouched for at once, and was fetching
+a snapshot on a link that lost 2% of its packets. So repeated losses can still lengthen `Download`'s waits.
+
+The added writes shifted the simulator's runs, and two tests then failed. Both measured something besides their subject, and both failed on other seeds with no change to the product. Their seeds are unchanged.
+
+| Test | What else it measured | Failures before and after the added writes | Now |
+|---|---|---|---|
+| `StepAsideTest.aFollowerThatAppliesNothingKeepsOnlySoMuchOfTheLog` | A snapshot that the follower was fetching, of up to 1.5 MB | 7 and 8 of 12 seeds | It leaves that file out, with the same limit |
+| `FlowControlTest.aNodeThatReturnsCatchesUpAheadOfABacklogAndDelaysNoLiveFill` | The round trip that a lost packet adds on the far link | 1 and 3 of 24 seeds | No packet is lost while it measures. All 24 seeds then wait 44 ms or less, so its limit is 50 ms where it was 70 |

@@ -16,8 +16,11 @@ import org.shortfall.consensus.Message.Provenance;
  * boot takes the highest number that it is given. It is <i>settled</i> once both peers, or one that vouches for it, have confirmed that
  * number, and only then does it vote or take entries. A settled boot is never given a number afresh, so a replaced one stays behind.
  *
+ * <p>The old machine may also start its node again. That is a new boot, which displaces the replacement. But its disk lacks the number that
+ * the peers know the replacement to have synced, so it counts as damaged until it has caught up.
+ *
  * <p>Release 0.5.0 can read neither these greetings nor these records. Fencing therefore begins when the host says that every member has
- * it, or when a peer has begun. A boot that is settled by then has no number, and any later boot outranks it.
+ * it, or when a peer has begun. A boot that is settled by then is given its first number by the peers that have already met it.
  */
 final class Fencing {
     /** The dark member may have numbered boots that died before they met the voucher. This step passes all of those. */
@@ -33,6 +36,12 @@ final class Fencing {
     private final EntryLog log;
     private final RecoveryIds recoveries = new RecoveryIds();
     private final Incarnation[] latest = new Incarnation[Settings.VOTERS];
+
+    /** See {@link Fences#syncedNumbers}. */
+    private final long[] syncedNumbers = new long[Settings.VOTERS];
+
+    /** The number that this boot found on its disk for its own member. */
+    private final long numberAtStart;
 
     /** By peer, the incarnation of this member that its last greeting confirmed. */
     private final Incarnation[] confirmed = new Incarnation[Settings.VOTERS];
@@ -58,11 +67,17 @@ final class Fencing {
         Arrays.setAll(
                 latest,
                 member -> stored == null ? Incarnation.NONE : stored.latest().get(member));
+        numberAtStart = latest[self].number();
         if (stored != null) {
             isOn = true;
+            Arrays.setAll(syncedNumbers, stored.syncedNumbers()::get);
             recoveries.restore(stored.recoveries());
             fromDisk.set(0, Settings.VOTERS);
         }
+    }
+
+    boolean isOn() {
+        return isOn;
     }
 
     void turnOn() {
@@ -102,8 +117,7 @@ final class Fencing {
             return false;
         }
         if (said.settled() && said.logEra() == logEra()) {
-            // A delayed greeting from a dead boot may have a number that no disk kept, and that has been given out
-            // again.
+            // A dead boot's delayed greeting may have a number that no disk kept, and that was given out again.
             Incarnation own = said.latest(self);
             isReplaced |= isSettled()
                     && own.boot() != ownBoot
@@ -117,7 +131,7 @@ final class Fencing {
     }
 
     /** Takes a greeting from the peer's current boot, and gives that boot a number if it needs one. */
-    void number(int peer, Hello hello, boolean isNewBoot) {
+    void number(int peer, Hello hello, boolean isNewBoot, boolean wasMetBeforeFencing) {
         Provenance said = hello.provenance();
         if (said == null) {
             return;
@@ -125,9 +139,19 @@ final class Fencing {
         raise(peer, said.latest(peer));
         // A greeting that was delayed does not show that its sender has outlived the boot which outranks it.
         boolean isAlive = isNewBoot || said.latest(peer).equals(latest[peer]);
-        if (!said.settled() && latest[peer].boot() != hello.boot() && isAlive) {
+        boolean mayBeNumbered = !said.settled() || (wasMetBeforeFencing && latest[peer].number() == 0);
+        if (mayBeNumbered && latest[peer].boot() != hello.boot() && isAlive) {
             raise(peer, new Incarnation(latest[peer].number() + 1, hello.boot()));
         }
+    }
+
+    /** Whether the greeting shows that this member has run on another disk since it last ran on this one. */
+    boolean showsDiskIsOutdated(Hello hello) {
+        Provenance said = hello.provenance();
+        return said != null
+                && !isSettled()
+                && said.logEra() == logEra()
+                && said.fences().syncedNumbers().get(self) > numberAtStart;
     }
 
     /** Takes a greeting that the link has admitted. */
@@ -140,9 +164,10 @@ final class Fencing {
         if (own.boot() == ownBoot || !isSettled()) {
             raise(self, own);
         }
-        // A replacement has no data of its own, and waits for its peers' disks. An ordinary restart does not, as one
-        // may hang.
+        // A boot with a damaged disk waits until its peers have synced its number. An ordinary restart does not,
+        // because a peer's disk may hang.
         confirmed[peer] = said.synced() || standing.trust() != Trust.DAMAGED ? own : Incarnation.NONE;
+        noteSyncedNumber(peer, hello.boot(), said);
         learnOfThird(peer, said);
         if (recoveries.learn(said.fences().recoveries(), said.logEra(), hello.trust() == Trust.VERIFIED, logEra())) {
             save();
@@ -197,6 +222,15 @@ final class Fencing {
         return ofOtherHistory.get(peer);
     }
 
+    /** Only a settled boot's number is noted, or a boot that is still starting would take its own number for a later boot's. */
+    private void noteSyncedNumber(int peer, long boot, Provenance said) {
+        Incarnation theirs = said.latest(peer);
+        if (said.settled() && said.synced() && theirs.boot() == boot && theirs.number() != syncedNumbers[peer]) {
+            syncedNumbers[peer] = theirs.number();
+            save();
+        }
+    }
+
     /** A voter that has lost its numbers must have them back before it settles, even from a peer that has only its disk to go by. */
     private void learnOfThird(int peer, Provenance said) {
         int third = 0 + 1 + 2 - self - peer;
@@ -222,6 +256,7 @@ final class Fencing {
         for (int peer = 0; peer < Settings.VOTERS; peer++) {
             if (peer != self && (fromDisk.get(peer) || peer == member)) {
                 latest[peer] = Incarnation.NONE;
+                syncedNumbers[peer] = 0;
                 fromDisk.clear(peer);
             }
         }
@@ -240,7 +275,7 @@ final class Fencing {
     }
 
     private Fences fences() {
-        return new Fences(List.of(latest), recoveries.all());
+        return new Fences(List.of(latest), Arrays.stream(syncedNumbers).boxed().toList(), recoveries.all());
     }
 
     private void save() {

@@ -48,6 +48,7 @@ final class Link {
     private long greetedAt = AwakeClock.NEVER;
     private boolean peerAble;
     private boolean isOwedVouchingStep;
+    private boolean wasMetBeforeFencing;
     private boolean saidAble;
     private long inTouchAtUpNs;
     private long newsAt = AwakeClock.NEVER;
@@ -117,7 +118,7 @@ final class Link {
             meet(hello);
         }
         if (hello.boot() == peerBoot) {
-            fencing.number(peer, hello, isNew);
+            fencing.number(peer, hello, isNew, wasMetBeforeFencing);
             isOwedVouchingStep &= said == null || !said.settled();
         }
         return isNew;
@@ -129,6 +130,7 @@ final class Link {
         peerTrust = hello.trust();
         peerAble = false;
         isOwedVouchingStep = true;
+        wasMetBeforeFencing = !fencing.isOn();
         ownNonce = random.nextLong();
     }
 

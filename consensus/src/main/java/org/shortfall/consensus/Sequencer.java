@@ -419,6 +419,9 @@ public final class Sequencer {
 
     private void onHello(int from, Hello hello) {
         Fencing fencing = voter.fencing();
+        if (fencing.showsDiskIsOutdated(hello)) {
+            voter.onDiskIsOutdated();
+        }
         fencing.learn(from, hello);
         voter.partnership().onPairState(from, hello.pairState(), fencing.isConfirmedBy(from));
         Standing standing = voter.standing();

@@ -77,10 +77,20 @@ record Voter(
     /** The shard has had a leader. A disk that had no part in electing the first stands in for one that is lost. */
     void onShardHasBegun() {
         if (standing.owesFirstVote()) {
-            standing.markDamaged();
-            host.onEvent("its disk is new, but its shard is not: it counts as damaged until it has caught up");
-            links.forEach(Link::announce);
+            markDamaged("its disk is new, but its shard is not");
         }
+    }
+
+    void onDiskIsOutdated() {
+        if (standing.trust() == Trust.UNVERIFIED) {
+            markDamaged("a peer knows that this node has run on another disk since it ran on this one");
+        }
+    }
+
+    private void markDamaged(String why) {
+        standing.markDamaged();
+        host.onEvent(why + ": it counts as damaged until it has caught up");
+        links.forEach(Link::announce);
     }
 
     void becomeVerified(String how) {

@@ -71,7 +71,8 @@ class CountingRulesTest {
     void norIfThisNodeHasStartedSince() {
         List<Incarnation> latest = List.of(Incarnation.NONE, new Incarnation(2, B + 10), Incarnation.NONE);
         ScriptedPeers later = new ScriptedPeers(
-                new LogRecord.HardState(3, false, new Fences(latest, Map.of())), new LogRecord.Appended(OLD, 0));
+                new LogRecord.HardState(3, false, new Fences(latest, List.of(0L, 2L, 0L), Map.of())),
+                new LogRecord.Appended(OLD, 0));
         later.sequencer.attest(0);
         wakeBAndTakeItsVote(later);
         assertThat(later.sequencer.isLeader()).isFalse();

@@ -70,8 +70,10 @@ class FormatTest {
     @Test
     void fencesKeepTheirForm() {
         Fences fences = new Fences(
-                List.of(new Incarnation(1, 2), Incarnation.NONE, new Incarnation(300, -1)), Map.of(5L, new UUID(6, 7)));
-        String stored = "010200000000000000" + "000000000000000000" + "ac02ffffffffffffffff" + "0105"
+                List.of(new Incarnation(1, 2), Incarnation.NONE, new Incarnation(300, -1)),
+                List.of(0L, 0L, 3L),
+                Map.of(5L, new UUID(6, 7)));
+        String stored = "010200000000000000" + "000000000000000000" + "ac02ffffffffffffffff" + "000003" + "0105"
                 + "0600000000000000" + "0700000000000000";
         LogRecord record = new LogRecord.HardState(7, true, fences);
         Envelope greeting = new Envelope(

@@ -6,6 +6,8 @@ import static org.shortfall.consensus.SimCluster.B;
 import static org.shortfall.consensus.SimCluster.C;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forked shard's first election. */
 class FoundingTest {
@@ -32,15 +34,18 @@ class FoundingTest {
         assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
-    @Test
-    void twoDisksThatTheParentCannotVouchForDoNotElectOneThatLags() {
+    /** A disk is empty if the parent could not vouch for it. Otherwise it is a copy from before the first election. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoDisksThatHaveOnlyTheParentsStateDoNotElectOneThatLags(boolean areEmpty) {
         cluster.started();
+        cluster.runMs(1000);
         cluster.network.isolate(C);
         assertThat(cluster.acceptsWrites()).isTrue();
         cluster.crash(A, B, C);
         cluster.network.heal();
-        cluster.disks[A] = SimDisk.empty();
-        cluster.disks[B] = SimDisk.empty();
+        cluster.disks[A] = areEmpty ? SimDisk.empty() : new SimDisk();
+        cluster.disks[B] = areEmpty ? SimDisk.empty() : new SimDisk();
         cluster.start(A, B, C);
         assertThat(cluster.acceptsWrites()).isFalse();
         assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");

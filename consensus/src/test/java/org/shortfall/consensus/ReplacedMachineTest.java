@@ -9,6 +9,7 @@ import static org.shortfall.consensus.SimCluster.C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A's machine hangs and is replaced. Its old process later wakes up, still verified, and lacks what its successor has saved. */
 class ReplacedMachineTest {
@@ -20,26 +21,13 @@ class ReplacedMachineTest {
         cluster.started();
         SimNode hung = cluster.replace(A, isDiskCopied ? cluster.disks[A].copy() : SimDisk.empty());
         cluster.awaitHealthy();
-        assertThat(cluster.acceptsWrites()).isTrue();
 
-        cluster.crash(B, C);
-        SimNode successor = cluster.wake(hung);
-        cluster.start(B, C);
-        assertThat(cluster.acceptsWrites()).isFalse();
-
-        cluster.wake(successor);
-        cluster.awaitHealthy();
-        assertThat(cluster.acceptsWrites()).isTrue();
+        requireRefusalAfterPeersRestart(hung);
     }
 
     @Test
     void itDoesNotVouchForItsOldPartnersNextBoot() {
-        cluster.started();
-        cluster.crash(C);
-        cluster.runMs(12_000);
-        SimNode hung = cluster.replace(A, SimDisk.empty());
-        cluster.awaitHealthy();
-        assertThat(cluster.acceptsWrites()).isTrue();
+        SimNode hung = replaceAWhileCIsDark();
 
         cluster.crash(B);
         cluster.checker.trustsVouchers = false;
@@ -87,6 +75,68 @@ class ReplacedMachineTest {
     }
 
     @Test
+    void itIsRefusedEvenIfItWasReplacedBeforeFencingBegan() {
+        cluster.isFencing = false;
+        cluster.started();
+        SimNode hung = cluster.replace(A, SimDisk.empty());
+        cluster.awaitHealthy();
+        cluster.isFencing = true;
+        cluster.sequencer(B).beginFencing();
+
+        requireRefusalAfterPeersRestart(hung);
+    }
+
+    @Test
+    void ifItsMachineStartsTheNodeAgainThatProcessCatchesUpAndDisplacesTheReplacement() {
+        SimDisk outdated = replaceAAndSaveWithoutC();
+        cluster.network.heal();
+
+        SimNode replacement = cluster.replace(A, outdated);
+        cluster.awaitHealthy();
+        SimNode restarted = cluster.wake(replacement);
+        cluster.runMs(1000);
+        cluster.wake(restarted);
+
+        assertThat(replacement.isReplaced).isTrue();
+        cluster.awaitHealthy();
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItsOutdatedDiskDoesNotHelpToElectANodeThatLags(boolean hasThatNodeRestarted) {
+        SimDisk outdated = replaceAAndSaveWithoutC();
+        cluster.restartWith(A, outdated);
+        cluster.restartWith(B, SimDisk.empty());
+        if (hasThatNodeRestarted) {
+            cluster.restart(C);
+        }
+        cluster.network.heal();
+        cluster.runMs(3000);
+
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+        assertThat(cluster.status(C).waitingFor()).contains("operator", "damaged");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "No running node and no disk knows of the replacement, so this looks like a pause and one lost disk",
+            withExceptions = AssertionError.class)
+    void itDoesNotVouchForItsOldPartnersEmptyDiskWhileTheThirdSiteIsStillDark() {
+        SimNode hung = replaceAWhileCIsDark();
+
+        cluster.crash(B);
+        cluster.checker.allowsLoss = true;
+        cluster.checker.forgetLeaders();
+        cluster.wake(hung);
+        cluster.restartWith(B, SimDisk.empty());
+        cluster.runMs(3000);
+
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+    }
+
+    @Test
     void aReplacementWaitsUntilBothPeersHaveSyncedItsNumber() {
         cluster.started();
         cluster.node(C).stallDisk(2000 * MS);
@@ -108,5 +158,40 @@ class ReplacedMachineTest {
         cluster.runMs(500);
 
         assertThat(cluster.status(A).verified() && cluster.status(B).verified()).isTrue();
+    }
+
+    private void requireRefusalAfterPeersRestart(SimNode hung) {
+        assertThat(cluster.acceptsWrites()).isTrue();
+
+        cluster.crash(B, C);
+        SimNode successor = cluster.wake(hung);
+        cluster.start(B, C);
+        assertThat(cluster.acceptsWrites()).isFalse();
+
+        cluster.wake(successor);
+        cluster.awaitHealthy();
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    private SimNode replaceAWhileCIsDark() {
+        cluster.started();
+        cluster.crash(C);
+        cluster.runMs(12_000);
+        SimNode hung = cluster.replace(A, SimDisk.empty());
+        cluster.awaitHealthy();
+        assertThat(cluster.acceptsWrites()).isTrue();
+        return hung;
+    }
+
+    /** Returns the old machine's disk. */
+    private SimDisk replaceAAndSaveWithoutC() {
+        cluster.started();
+        SimDisk outdated = cluster.disks[A];
+        cluster.restartWith(A, SimDisk.empty());
+        cluster.awaitHealthy();
+        cluster.runMs(1000);
+        cluster.network.isolate(C);
+        assertThat(cluster.acceptsWrites()).isTrue();
+        return outdated;
     }
 }

@@ -23,7 +23,8 @@ import org.shortfall.provision.Topologies;
 class ReplacedNodeTest {
     @Test
     @Timeout(120)
-    void aProcessThatIsStillRunningLeavesTheShardToItsReplacement(@TempDir Path temp) throws Exception {
+    void aProcessThatIsStillRunningLeavesTheShardToItsReplacementUntilItIsStartedAgain(@TempDir Path temp)
+            throws Exception {
         ClusterFolder cluster =
                 Provisioner.create(temp.resolve("cluster"), Topologies.local(1, Topologies.freeBasePort(), false));
         List<Node> nodes = new ArrayList<>();
@@ -39,6 +40,13 @@ class ReplacedNodeTest {
 
             awaitA1(cluster, report -> !report.isUp());
             assertThat(awaitA1(replacement, NodeReport::isServing).status().verified())
+                    .isTrue();
+
+            nodes.getFirst().close();
+            nodes.add(Node.start(cluster, "a1"));
+
+            awaitA1(replacement, report -> !report.isUp());
+            assertThat(awaitA1(cluster, NodeReport::isServing).status().verified())
                     .isTrue();
         } finally {
             nodes.forEach(Node::close);

@@ -124,6 +124,8 @@ class FlowControlTest {
     @Test
     void aNodeThatReturnsCatchesUpAheadOfABacklogAndDelaysNoLiveFill() {
         play(s -> {
+            // A lost packet on the far link would add a round trip of its own, and hide a delay of that size.
+            s.network.setLoss(0);
             s.clientsUse(s.a, s.c);
             s.b.kill();
             Venue live = venue(s, 1, s.a).send(250_000, CAPACITY_PER_MS / 2);
@@ -132,8 +134,9 @@ class FlowControlTest {
             s.b.start();
             live.longestWaitNs = 0;
             s.run(700);
-            assertThat(live.longestWaitNs).isLessThan(70 * MS);
+            assertThat(live.longestWaitNs).isLessThan(50 * MS);
 
+            s.network.setLoss(Network.USUAL_LOSS);
             s.b.inputCostNs = COST_NS;
             Venue backlog = venue(s, 2, s.c).lateBy(90_000).send(400_000, 10 * CAPACITY_PER_MS);
             s.simulation.await("b to serve", s.b::isServing);

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.peers.Topic;
+import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.SimulatedDisk;
 
 /** A node that is stuck, full or damaged is one failed node, and comes back by itself. */
@@ -109,13 +110,26 @@ class StepAsideTest {
         play(1, s -> {
             s.clientsUse(s.a, s.b);
             s.c.ledgerHungUntilNs = s.simulation.timeline.nowNs() + 15 * SECOND;
-            long before = s.c.disk.usedBytes();
+            long before = bytesBesideDownloads(s.c);
             Venue venue = new Venue(1, s.a, s.simulation.timeline).send(600_000, 100);
             s.simulation.await("the fills", () -> venue.answeredFills() == 600_000);
 
             // Its ledger's queue holds 2 MiB, and its log 1 MiB more.
-            assertThat(s.c.disk.usedBytes() - before).isLessThan(4 << 20);
+            assertThat(bytesBesideDownloads(s.c) - before).isLessThan(4 << 20);
         });
+    }
+
+    /** A follower that has fallen behind may be part of the way through fetching a snapshot, which is no part of its log. */
+    private static long bytesBesideDownloads(Machine machine) {
+        long bytes = machine.disk.usedBytes();
+        for (String name : machine.disk.list()) {
+            if (name.endsWith("-received.tmp")) {
+                try (DiskFile download = machine.disk.open(name)) {
+                    bytes -= download.size();
+                }
+            }
+        }
+        return bytes;
     }
 
     @ParameterizedTest
