@@ -60,3 +60,5 @@ they are flagged `bust_after_statement`. It also excused any superseded input, a
 
 The tests of files had not been seen to fail, so their inputs were given to 0.5.0. It loaded `1,500` as 1 and a header record as a position, refused the side `BC`, left an unpadded OSI symbol in suspense,
 and called a close with a zone a duplicate.
+
+`StatementApiTest` still expected an undated amendment to leave its account unflagged. It now expects the same figures as before, with no flag if the amendment has a time and with one if it has none.

@@ -190,22 +190,31 @@ class StatementApiTest {
     }
 
     /**
-     * An account with 1,000 of cash buys, and that trade is amended after the cut-off. The statement may have the
-     * amendment or not, and the account must end up with it once.
+     * An account with 1,000 of cash buys, and an amendment of that trade arrives after the cut-off of 21:00. The account must end up
+     * with it once. If it has no time, nothing shows whether the statement has it, so the account is also flagged.
      */
     @ParameterizedTest
     @CsvSource({
-        // account, instrument, price, new quantity, new price, stated quantity, stated cash, breaks, equity, flagged
-        "HAS_BUST,       X,  9,    0,  0,    0,  1000, 0, 1000, false",
-        "LACKS_BUST,     X,  9,    0,  0,    40, 640,  0, 1000, false",
-        "BUST_AND_FEE,   X,  9,    0,  0,    0,  995,  1, 995,  false",
-        "UNCLEAR,        X,  9,    0,  0,    5,  955,  2, 1000, true",
-        "HAS_QUANTITY,   X,  9,    30, 9,    30, 730,  0, 1030, false",
-        "HAS_PRICE,      X,  9,    40, 8,    40, 680,  0, 1080, false",
-        "LACKS_PRICE,    X,  9,    40, 8,    40, 640,  0, 1080, false",
-        "UNCLEAR_PRICE,  X,  9,    40, 8,    40, 675,  1, 1080, true",
-        "FUTURE_BUSTED,  ES, 5899, 0,  0,    0,  1000, 0, 1000, false",
-        "FUTURE_REDUCED, ES, 5899, 10, 5899, 10, 1500, 0, 1500, false"
+        // account, instrument, price, new quantity, new price, stated quantity, stated cash, breaks, equity, made, held
+        // back, flagged
+        "HAS_BUST,        X,  9,    0,  0,    0,  1000, 0, 1000, 20:00, false, false",
+        "LACKS_BUST,      X,  9,    0,  0,    40, 640,  0, 1000, 22:00, false, false",
+        "BUST_AND_FEE,    X,  9,    0,  0,    0,  995,  1, 995, 20:00, false, false",
+        "HAS_QUANTITY,    X,  9,    30, 9,    30, 730,  0, 1030, 20:00, false, false",
+        "HAS_PRICE,       X,  9,    40, 8,    40, 680,  0, 1080, 20:00, false, false",
+        "LACKS_PRICE,     X,  9,    40, 8,    40, 640,  0, 1080, 22:00, false, false",
+        "FUTURE_BUSTED,   ES, 5899, 0,  0,    0,  1000, 0, 1000, 20:00, false, false",
+        "FUTURE_REDUCED,  ES, 5899, 10, 5899, 10, 1500, 0, 1500, 20:00, false, false",
+        "HAS_BUST2,       X,  9,    0,  0,    0,  1000, 0, 1000, , false, true",
+        "LACKS_BUST2,     X,  9,    0,  0,    40, 640,  0, 1000, , false, true",
+        "BUST_AND_FEE2,   X,  9,    0,  0,    0,  995,  1, 995, , false, true",
+        "UNCLEAR,         X,  9,    0,  0,    5,  955,  2, 1000, , true, true",
+        "HAS_QUANTITY2,   X,  9,    30, 9,    30, 730,  0, 1030, , false, true",
+        "HAS_PRICE2,      X,  9,    40, 8,    40, 680,  0, 1080, , false, true",
+        "LACKS_PRICE2,    X,  9,    40, 8,    40, 640,  0, 1080, , false, true",
+        "UNCLEAR_PRICE,   X,  9,    40, 8,    40, 675,  1, 1080, , true, true",
+        "FUTURE_BUSTED2,  ES, 5899, 0,  0,    0,  1000, 0, 1000, , false, true",
+        "FUTURE_REDUCED2, ES, 5899, 10, 5899, 10, 1500, 0, 1500, , false, true"
     })
     void aLaterAmendmentCountsOnce(
             String account,
@@ -217,6 +226,8 @@ class StatementApiTest {
             int cash,
             int breaks,
             int equity,
+            String made,
+            boolean isHeldBack,
             boolean flagged)
             throws Exception {
         post(
@@ -225,7 +236,8 @@ class StatementApiTest {
         String trade = "[{'source':'%s','account':'%1$s','instrument':'%s','quantity':40,'price':'%d',"
                 .formatted(account, instrument, price);
         post("fills", trade + "'sequence':1,'time':'2025-03-04T15:00:00Z'}]");
-        String amendment = trade + "'sequence':2,'fill_sequence':1,'fill_time':'2025-03-04T15:00:00Z'";
+        String amendment = trade + "'sequence':2,'fill_sequence':1,'fill_time':'2025-03-04T15:00:00Z'"
+                + (made == null ? "" : ",'time':'2025-03-04T%s:00Z'".formatted(made));
         if (newQuantity == 0) {
             post("busts", amendment + "}]");
         } else {
@@ -237,7 +249,7 @@ class StatementApiTest {
                  'cash':[{'account':'%1$s','amount':'%d'}],'as_of':'2025-03-04T21:00:00Z','operator':'ann','reason':'Tuesday'}""".formatted(
                         account, instrument, stated, instrument.equals("ES") ? 5900 : 10, cash));
         assertThat(reply.get("breaks")).hasSize(breaks);
-        assertThat(reply.get("held_back")).hasSize(flagged ? 1 : 0);
+        assertThat(reply.get("held_back")).hasSize(isHeldBack ? 1 : 0);
         assertThat(get("accounts/" + account).get("equity").asText()).isEqualTo(equity + ".00");
         assertThat(get("accounts/" + account).get("incomplete").asBoolean()).isEqualTo(flagged);
     }
