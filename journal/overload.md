@@ -45,6 +45,10 @@ The first version missed three of `FlowControlTest`'s bounds, and mending it fou
 Passing on the tests' one seed proved little: with 80 KiB, on eight seeds, live fills missed their bound in seven and the narrow link was stale in three. With 64 KiB and those mends neither failed.
 On two of the eight, live fills still waited 73 and 85 ms as a node returned, against a bound of 70. I did not find why.
 
+A later change shifted the simulator's random numbers, and one seed then had 91 ms between two acknowledgements, against a bound of 70. Release 0.5.0 broke that bound on 1 seed of 50 too.
+In the traced run the far follower had eight windows on the way when the overload began, and no live input went until it had applied nearly all of them. Now an eighth of a window goes
+whenever followers have held live inputs back for 42 ms. This was tried only in the simulator.
+
 ## A slow follower
 
 The far site's node was confined to four of its eight cores, and then to three, at the peak. Each setting had three turns of 8 s in one run. Figures are p99s at the leader's site, and the slow site's stale share.

@@ -22,6 +22,9 @@ public final class Admission {
     /** For a follower that keeps up. The far one's word is a round trip old, and one window in that time would be too few. */
     private static final int WINDOWS_ON_THE_WAY = 4;
 
+    /** While followers hold live inputs back, one part in this many of a window still goes in each {@link Timing#LAG_NS}. */
+    private static final int TRICKLE = 8;
+
     private record Proposal(long bytesBefore, long atNs) {}
 
     private record Follower(Pace pace, long heardAtNs, long laggedAtNs) {}
@@ -36,11 +39,13 @@ public final class Admission {
     private long appliedIndex;
     private long nowNs;
     private long noneWaitedAtNs;
+    private long proposedAtNs;
 
     public Admission(long windowBytes, long nowNs) {
         this.windowBytes = windowBytes;
         this.nowNs = nowNs;
         noneWaitedAtNs = nowNs;
+        proposedAtNs = nowNs;
     }
 
     /**
@@ -92,6 +97,7 @@ public final class Admission {
         if (inputBytes > 0) {
             proposals.put(index, new Proposal(proposedBytes, atNs));
             proposedBytes += inputBytes;
+            proposedAtNs = atNs;
         }
     }
 
@@ -110,10 +116,12 @@ public final class Admission {
         long ownBytes = priority == Priority.LIVE ? windowBytes : windowBytes / 2;
         long roomBytes = ownBytes - bytesAfter(appliedIndex);
         if (priority == Priority.BACKLOG || isOverloaded()) {
+            long leastBytes = priority == Priority.LIVE && isTrickleDue() ? windowBytes / TRICKLE : Long.MIN_VALUE;
             for (Follower follower : followers.values()) {
                 Pace pace = follower.pace;
                 if (priority.waitsFor(pace.lagNs())) {
-                    roomBytes = Math.min(roomBytes, windowOf(follower) - bytesAfter(pace.appliedIndex()));
+                    roomBytes = Math.min(
+                            roomBytes, Math.max(leastBytes, windowOf(follower) - bytesAfter(pace.appliedIndex())));
                 }
             }
         }
@@ -125,6 +133,11 @@ public final class Admission {
         long keptUpNs = Math.min(follower.heardAtNs - follower.laggedAtNs, Timing.PATIENCE_NS + nowNs - noneWaitedAtNs);
         double windows = 1 + (double) keptUpNs / Timing.PATIENCE_NS;
         return (long) (Math.min(windows, WINDOWS_ON_THE_WAY) * windowBytes);
+    }
+
+    /** A follower may have many windows on the way when an overload begins, and live inputs must not stop until it has applied them all. */
+    private boolean isTrickleDue() {
+        return Math.min(nowNs - proposedAtNs, nowNs - noneWaitedAtNs - Timing.BURST_NS) >= Timing.LAG_NS;
     }
 
     private boolean isOverloaded() {

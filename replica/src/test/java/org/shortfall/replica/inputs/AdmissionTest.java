@@ -2,6 +2,7 @@ package org.shortfall.replica.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Timing.BURST_NS;
+import static org.shortfall.model.Timing.LAG_NS;
 import static org.shortfall.model.Timing.PATIENCE_NS;
 import static org.shortfall.model.Timing.SILENCE_NS;
 import static org.shortfall.replica.inputs.Priority.BACKLOG;
@@ -74,9 +75,22 @@ class AdmissionTest {
     @Test
     void andOnlyForSoLong() {
         leaveAWindowToAFollower(100 * MS, PATIENCE_NS - 1);
-        assertThat(admission.roomBytes(LIVE)).isZero();
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(WINDOW / 8);
         admission.onProgress(1, PATIENCE_NS);
         assertThat(admission.roomBytes(LIVE)).isEqualTo(WINDOW);
+    }
+
+    @Test
+    void liveInputsTrickleWhileItHoldsThemBack() {
+        leaveAWindowToAFollower(100 * MS, BURST_NS + LAG_NS - 1);
+        assertThat(admission.roomBytes(LIVE)).isZero();
+
+        admission.onProgress(1, BURST_NS + LAG_NS);
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(WINDOW / 8);
+        assertThat(admission.roomBytes(BACKLOG)).isNotPositive();
+
+        admission.onProposed(2, 1, BURST_NS + LAG_NS);
+        assertThat(admission.roomBytes(LIVE)).isNotPositive();
     }
 
     @ParameterizedTest
