@@ -65,6 +65,7 @@ ran twice each way, on four cores that were also running the venue model. Outsid
 - A node that is killed while it dials within the hours, or with `hours = "none"`, still leaves a gap.
 - A shard that stalls for over 5 s while the venue cuts connections in silence and moves can raise a false loss, as it takes the later of two connections for the older
   (well-behaved seed 28285, an expected failure). Trusting the one that continues a Logout would be unsafe, since a new sequence continues a Logout too.
+- So can two shards that stall in turn while the venue reconnects twice (seed 300188 with spreads, an expected failure).
 
 Seeds 20,000 to 29,999 were played in all seven ways before the second reading. The three with two copies, and the one with spreads, had no failure. With one copy, the failures were 27509, 28285 and 28442.
 
@@ -74,7 +75,7 @@ A second reader, a model, checked this work, and fixed two false losses.
 
 | Seed, well-behaved | Cause | Fix |
 |---|---|---|
-| 5566 with spreads, 202138 | The node died at a session's first Logon. Its next connection went on from the node's own file, so it did not ask for that Logon's number. That connection died too, and no later one could account for the first | The file is ignored when it adds only numbers to a Logon that the journal has |
+| 5566 and 300879 with spreads, 202138 | The node died at a session's first Logon. Its next connection went on from the node's own file, so it did not ask for that Logon's number. That connection died too, and no later one could account for the first | A connection that goes on from the file asks again from that Logon's number. A first fix ignored a file with no report, and missed seed 300879, whose file had one |
 | 28442 | A stalled shard heard of a connection after its successor, and took it for a new sequence | The successor takes it up when it arrives |
 
 Two changed tests had become weaker, and are strict again. The pinned seeds each state how they end. `RenumberingTest`, `SecondCopyTest` and `UnprovenLogonTest` allowed any `conflict`, and

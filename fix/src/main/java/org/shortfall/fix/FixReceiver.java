@@ -295,22 +295,24 @@ final class FixReceiver {
             }
         }
         boolean isJournaled = copies.stream().anyMatch(copy -> copy.latest().state() != SessionProgress.State.OPENING);
-        if (!isJournaled && !all.contains(last) && all.stream().noneMatch(this::standsForOwnFile)) {
-            all.addFirst(last);
+        if (!isJournaled && !all.contains(last)) {
+            all.addFirst(last.connection() == Earlier.FROM_FILE ? fromOwnFile(all) : last);
         }
         return all;
     }
 
     /**
-     * Whether the node's file has only the numbers that followed this journaled Logon, and no report. A connection that went on
-     * from the file would not ask for that Logon's number, so if it died too, no later one could account for the Logon.
+     * The file may be past a Logon of this node that the journal has. That Logon's number is asked for again, so that any later
+     * connection can account for it if this one ends early.
      */
-    private boolean standsForOwnFile(Earlier opening) {
-        return last.connection() == Earlier.FROM_FILE
-                && !last.bookmark().landmark().isKnown()
-                && opening.isOurs()
-                && opening.logonNumber() != 0
-                && opening.logonNumber() < last.bookmark().next();
+    private Earlier fromOwnFile(List<Earlier> openings) {
+        Bookmark bookmark = openings.stream()
+                .filter(each -> each.isOurs() && each.logonNumber() != 0)
+                .map(Earlier::logonNumber)
+                .min(Integer::compare)
+                .map(last.bookmark()::before)
+                .orElse(last.bookmark());
+        return new Earlier(Earlier.FROM_FILE, true, false, bookmark, List.of());
     }
 
     /** A shard that lags may not have heard that a connection which logged out has been taken up. */

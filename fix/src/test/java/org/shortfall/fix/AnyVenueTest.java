@@ -80,10 +80,22 @@ class AnyVenueTest {
         }
     }
 
-    @Test
-    void severalLogonsInQuickSuccessionFlagNobody() {
-        try (VenueRun run = new VenueRun(5566, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+    @ParameterizedTest
+    @ValueSource(longs = {5566, 300879})
+    void aFirstLogonThatOnlyItsNodesFileHasGonePastFlagsNobody(long seed) {
+        try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
             assertThat(run.play()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Only a stalled shard has the first connection's last report, so the other takes that connection for lost",
+            withExceptions = AssertionError.class)
+    void shardsThatStallInTurnDuringTwoReconnectionsFlagNobody() {
+        try (VenueRun run = new VenueRun(300188, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+            var _ = run.play();
         }
     }
 
