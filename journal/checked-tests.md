@@ -285,3 +285,19 @@ The verdict on [groups and stated rates](bugs/class-in-two-groups.md) stands: th
 
 Two more were suspected. Ticks of equal time have another rule, and no weaker: it was "the higher price", and is now the last of one feed's, or the higher between feeds.
 The order of one thread's inputs has the same words as before.
+
+## Tests that the reviewers of version 6 changed
+
+A model that wrote none of these changes checked the tests below, from 4ff66edd to 83a74bb6. It ran only `FoundingTest`, and changed no code, so **none of the remedies is applied**.
+Counts of seeds are the authors' own. It did not check the other tests that changed in that range, among them `AnyOrderTest` and `AnyVenueTest`. `MonthIT` had not changed.
+
+| Test | Verdict | Smallest remedy |
+|---|---|---|
+| `StepAsideTest.aFollowerThatAppliesNothing…` | The old test was wrong, since a snapshot download is no part of the log. The log's limit is the same, but nothing here bounds the downloads now | Assert that at most one `-received.tmp` file exists |
+| `FlowControlTest.aNodeThatReturns…` | The old test was wrong: one lost packet adds 35 ms to a wait of up to 44 ms, which exceeds 70 ms by itself. The new one is stricter without loss, but **no longer covers a catch-up with loss**, for latency or for stale answers | Also run it with `USUAL_LOSS` and a limit of 85 ms, which is 50 ms and one round trip |
+| `FoundingTest.twoDisks…` | Stricter, as it has the copied disks again. But **the added second is not needed**, and avoids the moment just after the first election. Without it, all six cases passed on the same seed | Delete `cluster.runMs(1000)` |
+| `FlowControlTest.resentHistory…` and `aSiteThatIsCutOff…` | Rightly changed, with the same assertions. From version 6 a copy with a new time is no plain repeat. Copies now keep their times, so the longer wait is what makes them a backlog | None |
+| `EveryInputTest`, through `Clerk` | Rightly changed: an override with no `good_until` keeps its holders stale by design. But every override now lasts for ever, so **none is undated or expires in this test** | Give some overrides a near `good_until` or none, and replace them with lasting ones before the final check |
+| `GapTest.anUnmarkedLeg…` | It pinned the matching of legs by their figures, which is gone, and it still checks each booking. The product does less: a leg that never comes is not flagged, as [the manual](../docs/fix-reports.md) says. All the class's sessions now declare `both`, though only this case needs it | Declare `both` in this case alone |
+| `StatementApiTest.aLaterAmendmentCountsOnce` | Rightly changed for the documented flag on an undated amendment. All ten rows keep their breaks, equity and held-back counts, and eight dated rows must be unflagged | None |
+| `NarrowLinkTest` | **Its workload changed.** The 40 seeds must pass with no loss, and are expected to fail with 1%. The usual 0.1% is now run only by `FlowControlTest`, though 2 of 240 seeds still failed with it | Also run the 40 seeds with `USUAL_LOSS`, as an expected failure if any fails |
