@@ -7,7 +7,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class NarrowLinkTest {
     @Test
     void aFloodMakesNoAnswerStale() {
-        flood(0);
+        flood(0, 40);
     }
 
     @Test
@@ -15,12 +15,13 @@ class NarrowLinkTest {
             value = "An entry that is lost in a flood is sent again behind the entries that already fill a narrow link",
             withExceptions = AssertionError.class)
     void norDoesOneInWhichTheLinkLosesMessages() {
-        flood(0.01);
+        // Few seeds lose an entry at the wrong moment, and the run ends at the first that does.
+        flood(0.01, 1000);
     }
 
-    private static void flood(double loss) {
+    private static void flood(double loss, int seeds) {
         FlowControlTest test = new FlowControlTest();
-        for (test.seed = 1; test.seed <= 40; test.seed++) {
+        for (test.seed = 1; test.seed <= seeds; test.seed++) {
             test.floodANarrowLink(loss);
         }
     }
