@@ -65,6 +65,7 @@ final class Inbox {
     /** Ends a body whose only row is the epoch's marks. The row is taken back, since the step has them. */
     void reprice(Tag before, Tag after, Step.Reprice epoch) {
         ring.takeBackLast();
+        ring.shrinkIfIdle();
         effects.clear();
         movesMarket = false;
         add(before, after, epoch);

@@ -23,6 +23,7 @@ final class RowRing {
     private long[] cells = new long[WIDTH * FIRST_ROWS];
 
     private long written;
+    private long writtenAtLastEpoch;
 
     /** There is room up to this row, so the apply thread need not look at the worker's counter until then. */
     private long roomUntil = FIRST_ROWS;
@@ -51,6 +52,16 @@ final class RowRing {
     /** On the apply thread, for a row that no step has. */
     void takeBackLast() {
         written--;
+    }
+
+    /** On the apply thread, at each epoch. A ring that grew for a burst gives that memory back once an epoch has passed with no row. */
+    void shrinkIfIdle() {
+        if (written == writtenAtLastEpoch && cells.length > WIDTH * FIRST_ROWS && released == written) {
+            cells = new long[WIDTH * FIRST_ROWS];
+            shared = cells;
+            roomUntil = written + FIRST_ROWS;
+        }
+        writtenAtLastEpoch = written;
     }
 
     /** The old array is never written again, so a worker that is reading it may go on. */

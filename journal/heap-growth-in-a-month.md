@@ -1,0 +1,14 @@
+# What grows in MonthIT
+
+`MonthIT` allows a node's heap to grow by 4 MiB in 31 days, and sometimes missed that by a little. Growth was 2.4 to 3.9 MB on the three nodes of one run of 0.5.0,
+and 2.1 to 4.7 MB in two runs of this release. Class histograms and heap dumps from before and after the month showed where it was:
+
+| What | Growth | Its bound |
+|---|---|---|
+| `PastNames.forgotten` | 1.1 MB | Seven days by the clock, or 65,536 names. The test's month takes 20 seconds, so none has aged |
+| The workers' `RowRing`s | 1 MB on each node that was dumped | None. A ring doubled whenever its worker fell behind, and kept that size |
+| Spare pages in `Pages` | Up to 0.7 MB | The most pages that were changed during one snapshot |
+| The identity index's `Ceilings` | 64 KB for each run | A node had 22 to 31 runs, by the timing of its merges |
+
+A ring now returns to its first size once an epoch has passed with no row for its worker. Steady traffic never meets that condition, and the check costs nothing for a fill.
+Starting with larger rings was rejected, since it would cost cache on every day and bound nothing. The last two rows still vary from run to run.
