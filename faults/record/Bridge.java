@@ -88,15 +88,9 @@ public class Bridge {
         }
     }
 
-    /** Good for a day. It uses reflection because the record of an upgrade compiles this against the old client, which can't say so. */
-    static PriceOverride override(String instrument, long price) throws ReflectiveOperationException {
+    static PriceOverride override(String instrument, long price) {
         long nowNs = System.currentTimeMillis() * 1_000_000;
-        PriceOverride override = new PriceOverride(instrument, price, "ops", "test", nowNs);
-        try {
-            return (PriceOverride) PriceOverride.class.getMethod("goodUntil", long.class).invoke(override, nowNs + TimeUnit.DAYS.toNanos(1));
-        } catch (NoSuchMethodException oldClient) {
-            return override;
-        }
+        return new PriceOverride(instrument, price, "ops", "test", nowNs).goodUntil(nowNs + TimeUnit.DAYS.toNanos(1));
     }
 
     static void flood(ShortfallClient client, long rate) throws Exception {

@@ -775,7 +775,12 @@ def fault(kind: str) -> str:
             print(c.cli("attest", b, "--reason", "a lie", "--cluster", config).stdout)
             time.sleep(3)
         c.cut()
-    elif kind.startswith(("upgrade-", "downgrade-", "restart-")):
+    elif kind.startswith("restart-"):
+        kind, node = kind.split("-")
+        for name in (name for name in c.names if name[0] == node):
+            c.kill(name, signal.SIGTERM)
+            restart(name)
+    elif kind.startswith(("upgrade-", "downgrade-")):
         kind, node = kind.split("-")
         c.kill(node, rnd.choice([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL]))
         c.builds[node] = c.first_build if kind == "downgrade" else ROOT
@@ -816,7 +821,7 @@ def upgrade_steps() -> list[str]:
         f"downgrade-{first}",
         *(f"upgrade-{n}" for n in [*others, first]),
         "declare",
-        *(f"restart-{n}" for n in c.names),
+        *(f"restart-{site}" for site in "abc"),
         "declared",
         "none",
     ]

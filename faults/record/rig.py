@@ -41,8 +41,8 @@ def java_program() -> str:
     ) + "/bin/java"
 
 
-def classpath(root: Path) -> str:
-    return f"{root}/lib/*" if (root / "lib").is_dir() else f"{root}/cli/target/shortfall.jar:{root}/cli/target/lib/*"
+def classpath() -> str:
+    return f"{ROOT}/lib/*" if (ROOT / "lib").is_dir() else f"{ROOT}/cli/target/shortfall.jar:{ROOT}/cli/target/lib/*"
 
 
 def iso(t: float | None = None) -> str:
@@ -157,7 +157,7 @@ class Cluster:
                 "-d",
                 classes,
                 "-cp",
-                classpath(self.first_build),
+                classpath(),
                 HERE / f"{name}.java",
             ],
             check=True,
@@ -170,7 +170,7 @@ class Cluster:
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=3",
                 "-cp",
-                f"{classpath(self.first_build)}:{classes}",
+                f"{classpath()}:{classes}",
                 name,
                 *map(str, args),
             ],
