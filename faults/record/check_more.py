@@ -74,7 +74,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
     actions = [a for a in H["actions"] if a.get("status") != "refused"]
     for a in H["actions"]:
         if a["t1"]:
-            expect("A1: a sound split or dividend is taken", a["status"] in ("saved", "duplicate"), a)
+            expect("Actions: a sound split or dividend is taken", a["status"] in ("saved", "duplicate"), a)
     for account, ops in H["holders"].items():
         trades, shard, states = {}, shard_of(account, shards), [[]]
         for op in ops:
@@ -98,7 +98,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             else:
                 world = None
             expect(
-                "A1 A2 A3 A4 A16 R12: splits and dividends count by their own times",
+                "Actions: splits and dividends count by their own times",
                 op["status"] in ("saved", "duplicate") and (world is not None or flags(r)),
                 account,
                 since(at),
@@ -108,7 +108,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 str(first),
             )
             expect(
-                "H1: a late fill, split or dividend within reach flags nobody",
+                "Honest: a late fill, split or dividend within reach flags nobody",
                 not flags(r),
                 account,
                 since(at),
@@ -128,7 +128,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 )
             ]
             expect(
-                "C14 C15: reconcile compares as of the cut-off",
+                "Statements: reconcile compares as of the cut-off",
                 got in worlds,
                 account,
                 since(c["t0"]),
@@ -146,7 +146,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 sum(Fraction(p["amount"]) for p in final["cash"] if p["account"] == account),
             )
             expect(
-                "A3 A16 C20: the final holdings and cash, after splits and dividends",
+                "Actions: the final holdings and cash, after splits and dividends",
                 got == by_own_times(states[-1], actions),
                 final["label"],
                 account,
@@ -154,10 +154,10 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 str(by_own_times(states[-1], actions)),
             )
     for kind, row, status in H["resent"]:
-        expect("S2 A1: a resent input is a duplicate", status in ("duplicate", 0, 503), kind, row, status)
+        expect("Saved: a resent input is a duplicate", status in ("duplicate", 0, 503), kind, row, status)
     for t, kind, row, outcome, reply in H["mixed"]:
         expect(
-            "L17 W2: an odd input gets an outcome",
+            "Nodes: an odd input gets an outcome",
             outcome in ("saved", "duplicate", "conflict", "refused", 0, 200, 400, 404, 422, 503),
             kind,
             row,
@@ -168,7 +168,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
     for kind in (
         kind for kind, n in sent.items() if n >= 30
     ):  # Otherwise a newly required field could empty a workload unnoticed.
-        expect("W1: some inputs of each kind are saved", taken[kind], kind, sent[kind])
+        expect("Outcomes: some inputs of each kind are saved", taken[kind], kind, sent[kind])
 
     for account, steps in H["clerks"].items():
         total = Counter()
@@ -182,11 +182,11 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 statement=(200,),
                 repeat=("duplicate",) + ("refused",) * (s["row"].get("trade_date", "9") < r["time"][:10]),
             )[s["want"]]
-            expect("S2 S11 H12: outcomes around statements, dismissals and dropped dates", s["status"] in fits, *brief)
+            expect("Saved: outcomes around statements, dismissals and dropped dates", s["status"] in fits, *brief)
             if not expect_figures(expect, r, total, brief):
                 total["shares"], total["cash"] = held(r)[0].get("P", 0), held(r)[1]  # So that one fault counts once.
             expect(
-                "C10 S17 X1 H2 H12: flags from waiting and unbooked inputs",
+                "Statements: flags from waiting and unbooked inputs",
                 Counter(flags(r)) == +Counter(suspense=total["waits"], rejected_report=total["unbooked"])
                 or (total["waits"] and set(flags(r)) == {"suspense"} and not total["unbooked"])
                 or (total["waits"] and total["unbooked"] and set(flags(r)) == {"suspense", "rejected_report"}),
@@ -196,7 +196,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
             if "listed" in s:
                 expect(
-                    "H11: doubts lists each waiting input",
+                    "Honest: doubts lists each waiting input",
                     s["listed"] == total["waits"],
                     s["listed"],
                     total["waits"],
@@ -208,7 +208,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
         brief = (d["path"], d["node"], d["mode"], since(d["t0"]))
         if d["status"] != 200:
             expect(
-                "E22: only a question about the past may be turned down",
+                "Desk: only a question about the past may be turned down",
                 kind in ("past", "why", "activity") and d["status"] in (400, 404),
                 *brief,
                 d["status"],
@@ -219,20 +219,20 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
         if "tags" in reply:
             silent = any(x["reason"] == "shard_silent" for x in reply.get("reasons", []))
             expect(
-                "O7 H14: one tag for each shard, or the shard is named",
+                "Ordered: one tag for each shard, or the shard is named",
                 len(tags) == shards
                 or (silent and d["mode"] == "stale-ok" and kind not in ("export", "positions", "cash")),
                 *brief,
             )
             expect(
-                "O7: rows are at their shard's tag",
+                "Ordered: rows are at their shard's tag",
                 all(
                     a["position"] == tags.get(a["shard"]) for a in reply.get("accounts", []) + reply.get("doubtful", [])
                 ),
                 *brief,
             )
             expect(
-                "O3: a list's token covers its tags",
+                "Ordered: a list's token covers its tags",
                 all(position(reply["token"], s) >= p for s, p in tags.items()),
                 *brief,
                 reply["token"],
@@ -240,7 +240,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
         if d["floor"]:
             expect(
-                "O3: a reply's token covers its after",
+                "Ordered: a reply's token covers its after",
                 all(position(reply["token"], s) >= position(d["floor"], s) for s in range(1, shards + 1)),
                 *brief,
                 d["floor"],
@@ -248,14 +248,14 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
         if d["floor"] and tags:
             expect(
-                "O2: a list is no older than its token",
+                "Ordered: a list is no older than its token",
                 all(p >= position(d["floor"], s) for s, p in tags.items()),
                 *brief,
             )
         if kind in ("past", "why", "activity", "what-if"):
             tag = reply.get("to") or reply.get("actual") or reply
             expect(
-                "O3: the token of a question about one account covers the reply",
+                "Ordered: the token of a question about one account covers the reply",
                 position(reply["token"], tag["shard"]) >= tag["position"],
                 *brief,
                 reply["token"],
@@ -263,7 +263,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
         if "price_age_ms" in reply and "accounts" in reply:
             expect(
-                "F1 F2: a list is as old as its rows",
+                "Fresh: a list is as old as its rows",
                 all(
                     a["price_age_ms"] <= reply["price_age_ms"] and a["stale"] <= reply["stale"]
                     for a in reply["accounts"]
@@ -275,7 +275,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 a["account"] for a in reply["accounts"] + reply["doubtful"]
             }
             expect(
-                "E20: a list is whole and worst first",
+                "Desk: a list is whole and worst first",
                 excess == sorted(excess)
                 and len(excess) == reply["total"]
                 and {f"PSHORT{i}" for i in range(10)} <= names
@@ -286,14 +286,14 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 *brief,
             )
             expect(
-                "H3: a list names the doubtful",
+                "Honest: a list names the doubtful",
                 {f"PDOUBT{i}" for i in range(60)} <= names
                 and all(a["incomplete"] or a["stale"] for a in reply["doubtful"]),
                 *brief,
             )
         if kind == "export":
             expect(
-                "H14: an export is never partial",
+                "Desk: an export is never partial",
                 len(reply["accounts"]) == reply["total"]
                 and (
                     not H["finals"]
@@ -303,7 +303,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
         if kind == "past":
             expect(
-                "E22: an answer about the past is at its position, and stale",
+                "Desk: an answer about the past is at its position, and stale",
                 reply["position"] == d["asked"]
                 and reply["stale"]
                 and any(x["reason"] == "past" for x in reply["reasons"]),
@@ -311,14 +311,14 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
         if kind == "what-if":
             expect(
-                "E19: a what-if's figures",
+                "Desk: a what-if's figures",
                 (Fraction(reply["supposed"]["equity"]), Fraction(reply["supposed"]["requirement"]))
                 == (2200 - 450 * (int(reply["actual"]["account"][1:]) // 2), 2125),
                 *brief,
             )
         if kind == "exposure" and len(tags) == shards:
             expect(
-                "E20: exposure sums the rows left out too",
+                "Desk: exposure sums the rows left out too",
                 Fraction(reply["net"]["quantity"]) == 1200 and reply["total"] == 12,
                 *brief,
             )
@@ -326,7 +326,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             for k in ("equity", "requirement"):
                 change = Fraction(reply["after"][k]) - Fraction(reply["before"][k])
                 expect(
-                    "E23: both splits of why add up",
+                    "Desk: both splits of why add up",
                     change
                     == sum(Fraction(reply[p][k]) for p in ("prices", "terms", "cash", "trades"))
                     == sum(Fraction(x[k]) for x in reply["instruments"] + [reply["other"]]),
@@ -336,7 +336,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             for end, side in (("from", "before"), ("to", "after")):
                 if seen := by_tag.get((reply["account"], reply[end]["position"])):
                     expect(
-                        "E22 E23: why agrees with the answers of the time",
+                        "Desk: why agrees with the answers of the time",
                         seen[:3] == figures(reply[side]),
                         *brief,
                         seen[:3],
@@ -345,7 +345,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
         if kind == "activity" and reply["account"][0] in "FT" and reply["total"] == len(reply["items"]):
             order = [x["position"] for x in reply["items"]]
             expect(
-                "E23: activity is whole and in order",
+                "Desk: activity is whole and in order",
                 order == sorted(order)
                 and Fraction(reply["cash_after"].get("USD", 0)) - Fraction(reply["cash_before"].get("USD", 0))
                 == sum(Fraction(x["amount"]) for x in reply["items"]),
@@ -359,7 +359,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 if x["source"] == "corporate"
             )
             expect(
-                "R12 A1: an acknowledged action is in every shard, once",
+                "Actions: an acknowledged action is in every shard, once",
                 all(
                     listed[a["row"]["sequence"], s] == 1
                     for a in actions
@@ -370,18 +370,18 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
     for pages in H["walks"]:
         expect(
-            "E20: pages list every account that is short",
+            "Desk: pages list every account that is short",
             [a["account"] for p in pages for a in p["accounts"]][:10] == [f"PSHORT{i}" for i in range(10)],
         )
         shown = 8 * (len(pages) - 1) + len(pages[-1]["doubtful"])
         expect(
-            "H3: the last page leaves no doubtful account unnamed",
+            "Honest: the last page leaves no doubtful account unnamed",
             shown >= pages[-1]["doubtful_total"],
             f"{shown} of {pages[-1]['doubtful_total']} in {len(pages)} pages",
         )
 
     for beat in H["beats"]:
-        expect("T4: a heartbeat's age and flag agree", beat["stale"] or beat["price_age_ms"] <= 250, beat)
+        expect("Fresh: a heartbeat's age and flag agree", beat["stale"] or beat["price_age_ms"] <= 250, beat)
     for (who, events), label in itertools.product(H["streams"].items(), ("live c", "after the dismissal c")):
         if who == "session" and label == "live c":
             continue  # A read may have taken it past the export.
@@ -397,7 +397,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 known.pop(e["shard"], None)
             elif e["type"] == "list":
                 expect(
-                    "H3: the stream's doubtful are incomplete and not short",
+                    "Honest: the stream's doubtful are incomplete and not short",
                     all(a["incomplete"] and Fraction(a["equity"]) >= Fraction(a["requirement"]) for a in e["doubtful"]),
                     who,
                     e["shard"],
@@ -411,7 +411,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 doubtful, short = known[e["shard"]]
                 if e["type"] == "flag" and who != "session":
                     expect(
-                        "T2 T3: a flag event is a change",
+                        "Stream: a flag event is a change",
                         (e["account"] in doubtful) != e["incomplete"],
                         who,
                         e["account"],
@@ -421,7 +421,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                 (short.add if Fraction(e["equity"]) < Fraction(e["requirement"]) else short.discard)(e["account"])
         for a in (a for a in export if a["account"][0] in "LHTFP" and a["shard"] in known):
             expect(
-                "T1 T3 H3: the stream ends on the export's list and flags",
+                "Stream: the stream ends on the export's list and flags",
                 (a["account"] in known[a["shard"]][0], a["account"] in known[a["shard"]][1])
                 == (a["incomplete"], Fraction(a["shortfall"]) > 0),
                 who,
@@ -430,10 +430,10 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
             )
     for node, role, tried, status, t in H["roles"]:
         if role == "revoked":
-            expect("K1 K6: a revoked token fails", status in (0, 401, 503), node, tried, status, since(t))
+            expect("Tokens: a revoked token fails", status in (0, 401, 503), node, tried, status, since(t))
         else:
             expect(
-                "K1 K2 K3: a token works within its role only",
+                "Tokens: a token works within its role only",
                 status in (0, 503, 200 if tried in role else 403),
                 node,
                 role,
@@ -448,7 +448,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
         for x in rows:
             if seen := by_tag.get((x["account"], tag["position"])):
                 expect(
-                    "B7 E1 E21: an export equals recompute",
+                    "Exact: an export equals recompute",
                     seen[:3] == (Fraction(x["equity"]), Fraction(x["requirement"]), x["incomplete"] == "true")
                     and int(x["epoch"]) == tag["epoch"],
                     tag,
@@ -456,7 +456,7 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
                     seen,
                 )
     lost = Counter(H["lost_identities"])
-    count["E24 L12 L13 L17: no node logs an error"] += 1
+    count["Nodes: no node logs an error"] += 1
     drops = sorted((l["ended"], l["node"]) for v in H["venues"].values() for l in v["links"] if not l["logout"])
     daily = H["venues"]["DAILY"]
     renumbered = list(check_fix.operator_causes(daily, "DAILY-", H))
@@ -475,15 +475,15 @@ def check(H: Json, expect: Expect, count: Counter, by_tag: dict) -> None:
         elif not (
             "fills from DAILY may be lost" in line and any(t < at < check_fix.raised_by(daily, t) for t in renumbered)
         ):
-            expect("E24 L12 L13 L17: no node logs an error", False, node, line[:300])
+            expect("Nodes: no node logs an error", False, node, line[:300])
     for node in set(H["lost_identities"]):
-        expect("L13: a node reports its damaged identity file", not lost[node], node)
+        expect("Nodes: a node reports its damaged identity file", not lost[node], node)
 
 
 def expect_figures(expect: Expect, r: Json, total: Json, brief: tuple) -> bool:
     right = held(r) == ({"P": total["shares"]} if total["shares"] else {}, total["cash"])
     expect(
-        "B5 C10 C11 C17 H12: figures around statements, dismissals and dropped dates",
+        "Statements: figures around statements, dismissals and dropped dates",
         right,
         str(held(r)),
         total["shares"],

@@ -126,7 +126,7 @@ def listen() -> None:
         elif head == "stall":
             H["stalls"].append((now(), value))
         elif head == "bad":
-            H["bad"].append("J1 J6: " + value)
+            H["bad"].append("Ordered: " + value)
         else:
             waiting.pop(head).put(value)
 
@@ -139,7 +139,7 @@ def post(path: str, rows: list[Json], r: random.Random, twice: bool = False) -> 
         status, reply = c.call(node, path, rows, timeout=r.choice([0.3, 1, 5]))
         H["posts"].append((node, t, now(), status))
         if status not in (0, 200, 422, 503):
-            H["bad"].append(f"W4: {path} {rows} got {status} {reply}")
+            H["bad"].append(f"Outcomes: {path} {rows} got {status} {reply}")
             raise ValueError(reply)
         return status in (200, 422) and reply
 
@@ -313,7 +313,9 @@ def admin(r: random.Random) -> None:
             # A change whose stamp took over 500 ms may fail having changed nothing (firm-wide-inputs.md). No other failure is excused.
             def insist() -> Json:
                 while not (ack := java(site, *words)):
-                    H["bad"].append(f"L2: {kind} had no answer for 120 s")  # Its outcome is unknown, so it goes again.
+                    H["bad"].append(
+                        f"Wait: {kind} had no answer for 120 s"
+                    )  # Its outcome is unknown, so it goes again.
                 return ack
 
             while (ack := insist())["status"] == "overtaken" and now() - t > 0.5:
@@ -392,7 +394,7 @@ def reader(who: str, r: random.Random) -> None:
                 )
                 token = a["token"]
             elif status not in (0, 503):
-                H["bad"].append(f"W4: read of {account} at {node}: {status} {a}")
+                H["bad"].append(f"Outcomes: read of {account} at {node}: {status} {a}")
         time.sleep(0.012)
 
 
@@ -451,7 +453,7 @@ def revoker(r: random.Random) -> None:
             )[0]
 
         if status not in (0, 200, 503):
-            H["bad"].append(f"K1: a token was not issued: {status} {issued}")
+            H["bad"].append(f"Tokens: a token was not issued: {status} {issued}")
         if status == 200:
             for node in c.names:
                 for tried in ("read", "fills"):
@@ -521,7 +523,7 @@ def patiently(check: Callable, seconds: float, what: str) -> None:
     t = now()
     until(check, 90, what)
     if now() - t > seconds:
-        H["bad"].append(f"L2 L3: {what} for {now() - t:.0f} s, at a load average of {os.getloadavg()[0]:.0f}")
+        H["bad"].append(f"Wait: {what} for {now() - t:.0f} s, at a load average of {os.getloadavg()[0]:.0f}")
 
 
 def settle() -> float:
@@ -530,15 +532,13 @@ def settle() -> float:
         while c.call(name, "/readyz", timeout=1)[0] != 200:
             for other, p in list(c.procs.items()):
                 if p.poll() is not None:
-                    H["bad"].append(f"L17: {other} exited by itself: " + c.log(other).strip().splitlines()[-1][:200])
+                    H["bad"].append(f"Nodes: {other} exited by itself: " + c.log(other).strip().splitlines()[-1][:200])
                     restart(other)
             if now() - began > 90:
                 raise TimeoutError(f"{name} did not heal: {c.call(name, '/readyz')}")
             time.sleep(0.1)
     if now() - began > 60:
-        H["bad"].append(
-            f"L2 L3: not all ready for {now() - began:.0f} s, at a load average of {os.getloadavg()[0]:.0f}"
-        )
+        H["bad"].append(f"Wait: not all ready for {now() - began:.0f} s, at a load average of {os.getloadavg()[0]:.0f}")
     return now() - began
 
 
@@ -601,7 +601,7 @@ def fault(kind: str) -> str:
         ):
             kind += " (refused, as a file was damaged on purpose)"
         elif done.returncode:
-            H["bad"].append(f"R1: backup of {node} failed: {done.stderr[-300:]}")
+            H["bad"].append(f"Nodes: backup of {node} failed: {done.stderr[-300:]}")
         else:
             backups[node] = path
             time.sleep(hold)
@@ -1056,7 +1056,7 @@ with Cluster(
     try:
         run()
     except TimeoutError as e:
-        H["bad"].append(f"L2 L3: {e}; " + " | ".join(f"{n}: {c.call(n, '/readyz', timeout=1)}" for n in c.names))
+        H["bad"].append(f"Wait: {e}; " + " | ".join(f"{n}: {c.call(n, '/readyz', timeout=1)}" for n in c.names))
     R.running = R.reading = R.subscribing = False
     c.closed = True
     time.sleep(1)

@@ -146,7 +146,7 @@ class Copy:
                             link["logon"], self.reset = now(), False
                             venue.open |= trades and not self.c.trading_ended
                         if f["35"] in "j3":
-                            self.complaints.append(f"X1: {node} rejected a good report of {venue.sender}: {f}")
+                            self.complaints.append(f"FIX: {node} rejected a good report of {venue.sender}: {f}")
                         if f["35"] == "1" and self.answers and not leaving:
                             self.log.append(("0", f"112={f['112']}|"))
                         if f["35"] == "2":

@@ -86,7 +86,7 @@ def add_pay_dates(R: SimpleNamespace, r: random.Random) -> None:
         if op["kind"] == "dividends" and "pay_date" not in op["row"]:
             row = dict(op["row"], pay_date=op["row"]["ex_time"], type="regular")
             if (status := R.post("/v1/dividends", [row], r)[0]) not in ("saved", "duplicate"):
-                R.H["bad"].append(f"A1: a pay date was {status}: {row}")
+                R.H["bad"].append(f"Actions: a pay date was {status}: {row}")
 
 
 def holder(R: SimpleNamespace, account: str, r: random.Random) -> None:
