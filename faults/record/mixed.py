@@ -84,7 +84,7 @@ def play(R: SimpleNamespace, name: str, r: random.Random) -> None:
         return outcome
 
     while R.running:
-        time.sleep(r.random() * 0.06)
+        time.sleep(r.random() * 0.06 * R.pace)
         for i in list(R.mixed_prices):
             R.mixed_prices[i] = round(R.mixed_prices[i] * r.uniform(0.997, 1.003), 4)
         if not terms or r.random() < 0.05:

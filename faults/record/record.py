@@ -1,6 +1,6 @@
 """Records HTTP, Java, stream and FIX clients of a three-site cluster under faults, then checks the record (check.py).
 
-    python3 record.py --seed N --seconds S [--faults a,b] [--skip a,b] [--rate FILLS_A_SECOND] [--keep] [--save FILE]
+    python3 record.py --seed N --seconds S [--faults a,b] [--skip a,b] [--rate FILLS_A_SECOND] [--pace N] [--save FILE]
     python3 record.py --seed N --upgrade-from BUILD_OF_RELEASE_0.5.0
 
 Run it from the project's root. It exits with 1 if a promise broke, and with 2 if the recorder itself failed. It takes 48 ports from BASE_PORT.
@@ -51,6 +51,7 @@ for name, default in dict(
     skip="",
     snapshot=1000000,
     mixers=4,
+    pace=1.0,
     save="",
     upgrade_from="",
 ).items():
@@ -85,6 +86,7 @@ R, threads = (
         skip=args.skip.split(","),
         today=iso()[:10],
         seconds=args.seconds,
+        pace=args.pace,
     ),
     [],
 )
@@ -274,7 +276,7 @@ def ledger(account: str, r: random.Random) -> None:
             do(f"sources/{source}/close", None)
             day += 1
             live.clear()
-        time.sleep(r.random() * 0.04)
+        time.sleep(r.random() * 0.04 * args.pace)
 
 
 def admin(r: random.Random) -> None:
@@ -395,7 +397,7 @@ def reader(who: str, r: random.Random) -> None:
                 token = a["token"]
             elif status not in (0, 503):
                 H["bad"].append(f"Outcomes: read of {account} at {node}: {status} {a}")
-        time.sleep(0.012)
+        time.sleep(0.012 * args.pace)
 
 
 def subscriber(who: str, r: random.Random) -> None:

@@ -143,7 +143,7 @@ def holder(R: SimpleNamespace, account: str, r: random.Random) -> None:
         if kind not in ("fills", "executions"):
             amended = now() + 0.01
         ops.append(dict(kind=kind, row=row, status=status, set=(key, stands), read=detail(R, account, token, r)))
-        time.sleep(r.random() * 0.15)
+        time.sleep(r.random() * 0.15 * R.pace)
 
 
 def clerk(R: SimpleNamespace, account: str, r: random.Random) -> None:
@@ -184,7 +184,7 @@ def clerk(R: SimpleNamespace, account: str, r: random.Random) -> None:
     word = lambda position: dict(account=account, position=position, operator="ops", reason="checked")
     while R.running:
         x = r.random()
-        time.sleep(r.random() * 0.25)
+        time.sleep(r.random() * 0.25 * R.pace)
         if x < 0.3:
             kind, row, effect = trade()
             step("trade", kind, row, "new", **effect)
@@ -318,7 +318,7 @@ def desk(R: SimpleNamespace, r: random.Random) -> None:
 
     while R.reading:
         x = r.random()
-        time.sleep(0.15)
+        time.sleep(0.15 * R.pace)
         old = r.choice(R.H["reads"][-3000:] or [None])
         if x < 0.2:
             ask("list", "/v1/shortfalls?limit=1000")
