@@ -1,7 +1,7 @@
 # Recorded histories under faults
 
 Testers (models) who wrote none of the code recorded what clients sent and got back while nodes failed under load, and checked the record against the promises.
-Their recorder was written for 0.4.0, and is not part of the project.
+Their recorder is now in [faults/record](../faults/record/README.md). The runs of [release 0.6.0](#release-060) are at the end.
 
 | Build | Checker | Seed and faults | Exit | Cause |
 |---|---|---|---|---|
@@ -80,3 +80,40 @@ On 6c7d57c2 the same 182 passed. Of the twelve copies, one timed out in its set-
 ## Tests that were run without their fix
 
 `ReturnTest`, the cases of `BookerTest` for an ExecID's zeros and for two sources, those of `DropCopyInputsTest` for waiting rows, and those of `UnclearFilesTest` in 8b061cf1 and 173b052f each failed with the fix taken out.
+
+## Release 0.6.0
+
+A tester (a model) who had written none of the product brought the recorder up to version 6 of the rules. It then fixed the two faults that it found, so it is not independent of those fixes.
+Nobody else has read these changes to the recorder.
+
+| Change | Effect on the checks |
+|---|---|
+| Inputs state `complete`, `stated_at`, `good_until`, `pay_date`, `type`, `purpose`, `settles` and `underlying_price`, and cash states its time. FIX sessions state `resends` and `hours` | None. The modelled dividends are payable at their ex time, so the model of statements is unchanged |
+| The second FIX copy is a declared session, with its own CompID | Its gap is due in the same windows. A Logon of one copy no longer excuses a `reset-` flag of the other |
+| The Java subscriber that is compared with the HTTP ones uses `CONFIRMED`, because the default now lets a read take an event's place | The comparison is unchanged. A new subscriber with the default must never be older than its client's reads, and must end on the last export |
+| A kind of input that is sent 30 times must be saved at least once | New. Required fields have twice emptied a workload unnoticed |
+| `--upgrade-from` | Only in such a run: the two copies flag separately until they are declared, a Logout may raise `absent-` until then, and an undated edit may be refused once version 6 can be active |
+| `--pace` | None. It makes the load lighter on a small machine |
+| Checks are named after the promises, and `corrupt.py` has four more spoils | None |
+
+Every run had four cores for six nodes and all clients, and they were idle at most 4% of the time. A restart took 20 to 60 s, so each run had few faults, and most answers were stale.
+
+| Build | Seed and options | Time | Result |
+|---|---|---|---|
+| d47b4240 | 6001 | | Did not start, as a port was taken |
+| d47b4240 | 6001, `--seconds 45 --faults quick`: amnesia | 135 s | Failed seven checks. **One was a fault of the product**: a Java stream's answer was 317 ms old and not stale. The other six came from the first three changes above being incomplete. Two of them showed that cash with no time, which HTTP still accepts, flags its account when it is resent |
+| c0660a2b and that fix | 6002, upgrade | Stopped | **A fault of the product.** An upgraded node answered 400 to a row of terms that had no new field. Its gateway had added one, and sent the row to a node of 0.5.0. By the code, the same would have met FIX busts. The client now resends such an input without those fields |
+| 4ff66edd | 6003, upgrade, `--rate 500` | Stopped | Too slow, after six restarts. It was not checked |
+| 4ff66edd | 6004, upgrade, `--rate 500 --pace 8` | 1,165 s | Failed three checks, as described below. The other 59 held, over 238,034 answers, 495,832 Java fills and 156,176 FIX reports |
+| 4ff66edd | 6005, `--rate 1000 --pace 3 --seconds 70`: kill, one-way, cut | 187 s | Passed |
+| 4ff66edd | 6006, `--rate 1000 --pace 3 --seconds 45`: a damaged file | 131 s | Failed a time limit, and no other check. The damaged node was verified in 3 s, but another follower still said "catching up" after 90 s, so there were no final exports. It had a low priority, and was probably starved. That was not confirmed |
+
+Seed 6004 completed the upgrade, with one node taken back to 0.5.0 on the way. Its longest gap in the flood's acknowledgements was 2.4 s. The tester lowered the priority of four nodes by hand near its end.
+
+- **It has no final exports and no cold start**, so the final figures were not checked. One client that books statements made no progress for the last four minutes, and the run gave up on it. Its calls time out after 2 to 6 s, so starved cores are the likely cause, but that was not traced. One restart also took over 60 s.
+- The run outlasted its workload, whose dividends grow by 0.0055 each. From 0.55 they are within 1% of each other, and ten were refused, as the manual says they are.
+- The dividends had by then lowered the hand-set marks to half the fills' prices, which flagged those fills as suspect.
+
+Seeds 6005 to 6007 ran with the running nodes at a lower priority than the clients and any restarted node. That made starts quick but starved the others, and was taken out again.
+
+Not tried: TLS, full disks, a rate near the peak, nine nodes, and most of the deck of faults.

@@ -989,7 +989,6 @@ def run() -> None:
     if args.upgrade_from:
         kinds, deck = [], upgrade_steps()[::-1]
     while deck if args.upgrade_from else now() < end:
-        c.yield_to_starters()
         deck = deck or rnd.sample(kinds, len(kinds))
         t = now()
         H["faults"].append([t, kind := deck.pop(), 0])

@@ -2,7 +2,6 @@
 
 BASE_PORT is the first port. A cluster takes 12 for each shard, and its proxies 12 more for each shard.
 """
-import contextlib
 import http.client
 import itertools
 import json
@@ -227,13 +226,6 @@ class Cluster:
         p = self.procs.pop(name)
         p.send_signal(sig)
         p.wait()
-
-    def yield_to_starters(self) -> None:
-        """Lowers the running nodes' priority. On few cores, their hundreds of threads would otherwise starve a node that starts."""
-        for p in self.procs.values():
-            for task in Path(f"/proc/{p.pid}/task").glob("*"):
-                with contextlib.suppress(ProcessLookupError):
-                    os.setpriority(os.PRIO_PROCESS, int(task.name), 12)
 
     def confine(self, name: str, cores: set) -> None:
         for task in os.listdir(f"/proc/{self.procs[name].pid}/task"):
