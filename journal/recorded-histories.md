@@ -107,6 +107,7 @@ Every run had four cores for six nodes and all clients, and they were idle at mo
 | 4ff66edd | 6004, upgrade, `--rate 500 --pace 8` | 1,165 s | Failed three checks, as described below. The other 59 held, over 238,034 answers, 495,832 Java fills and 156,176 FIX reports |
 | 4ff66edd | 6005, `--rate 1000 --pace 3 --seconds 70`: kill, one-way, cut | 187 s | Passed |
 | 4ff66edd | 6006, `--rate 1000 --pace 3 --seconds 45`: a damaged file | 131 s | Failed a time limit, and no other check. The damaged node was verified in 3 s, but another follower still said "catching up" after 90 s, so there were no final exports. It had a low priority, and was probably starved. That was not confirmed |
+| 4ff66edd | 6007, `--rate 300 --pace 4 --seconds 40`: cut | 166 s | Passed |
 
 Seed 6004 completed the upgrade, with one node taken back to 0.5.0 on the way. Its longest gap in the flood's acknowledgements was 2.4 s. The tester lowered the priority of four nodes by hand near its end.
 
@@ -115,5 +116,8 @@ Seed 6004 completed the upgrade, with one node taken back to 0.5.0 on the way. I
 - The dividends had by then lowered the hand-set marks to half the fills' prices, which flagged those fills as suspect.
 
 Seeds 6005 to 6007 ran with the running nodes at a lower priority than the clients and any restarted node. That made starts quick but starved the others, and was taken out again.
+
+On the records of 6005 and 6007, `corrupt.py` applied 28 of its 38 spoils, and a check noticed each. The other ten could not be applied, so it exited with 1.
+Most of them need a fresh answer with no flag, or a FIX session that answers promptly for some seconds, which the starved runs lacked. Its first run stopped with an exception for that reason.
 
 Not tried: TLS, full disks, a rate near the peak, nine nodes, and most of the deck of faults.
