@@ -7,8 +7,9 @@ and 2.1 to 4.7 MB in two runs of this release. Class histograms and heap dumps f
 |---|---|---|
 | `PastNames.forgotten` | 1.1 MB | Seven days by the clock, or 65,536 names. The test's month takes 20 seconds, so none has aged |
 | The workers' `RowRing`s | 1 MB on each node that was dumped | None. A ring doubled whenever its worker fell behind, and kept that size |
-| Spare pages in `Pages` | Up to 0.7 MB | The most pages that were changed during one snapshot |
+| Spare pages in `Pages` | Up to 2.7 MB, on a busy machine | The most pages that were ever changed during one snapshot |
 | The identity index's `Ceilings` | 64 KB for each run | A node had 22 to 31 runs, by the timing of its merges |
 
 A ring now returns to its first size once an epoch has passed with no row for its worker. Steady traffic never meets that condition, and the check costs nothing for a fill.
-Starting with larger rings was rejected, since it would cost cache on every day and bound nothing. The last two rows still vary from run to run.
+Starting with larger rings was rejected, since it would cost cache on every day and bound nothing. That alone did not make the test pass on a busy machine, so `Pages` now keeps only the spare pages of its latest snapshot.
+Those, and the number of runs, still vary.

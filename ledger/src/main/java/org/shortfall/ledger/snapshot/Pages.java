@@ -64,6 +64,8 @@ public final class Pages {
     /** Call once for each {@link #lend}. */
     public void endLoan() {
         if (--loans == 0) {
+            // Pages that a whole loan did not need are left from a busier one.
+            spare.clear();
             spare.addAll(onlyLent);
             onlyLent.clear();
         }
