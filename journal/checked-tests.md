@@ -288,7 +288,7 @@ The order of one thread's inputs has the same words as before.
 
 ## Tests that the reviewers of version 6 changed
 
-A model that wrote none of these changes checked the tests below, from 4ff66edd to 83a74bb6. It ran only `FoundingTest`, and changed no code, so **none of the remedies is applied**.
+A model that wrote none of these changes checked the tests below, from 4ff66edd to 83a74bb6. It ran only `FoundingTest`, and changed no code, and the remedies for `StepAsideTest`, `FlowControlTest`, `FoundingTest` and `NarrowLinkTest` were then applied as it gave them, and pass. Those for `EveryInputTest` and `GapTest` are not applied.
 Counts of seeds are the authors' own. It did not check the other tests that changed in that range, among them `AnyOrderTest` and `AnyVenueTest`. `MonthIT` had not changed.
 
 | Test | Verdict | Smallest remedy |

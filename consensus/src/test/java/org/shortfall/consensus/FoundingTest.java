@@ -39,7 +39,6 @@ class FoundingTest {
     @ValueSource(booleans = {false, true})
     void twoDisksThatHaveOnlyTheParentsStateDoNotElectOneThatLags(boolean areEmpty) {
         cluster.started();
-        cluster.runMs(1000);
         cluster.network.isolate(C);
         assertThat(cluster.acceptsWrites()).isTrue();
         cluster.crash(A, B, C);

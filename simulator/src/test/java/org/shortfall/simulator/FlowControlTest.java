@@ -123,9 +123,18 @@ class FlowControlTest {
 
     @Test
     void aNodeThatReturnsCatchesUpAheadOfABacklogAndDelaysNoLiveFill() {
+        returnANode(0, 50);
+    }
+
+    /** A lost packet on the far link adds a round trip of 35 ms. */
+    @Test
+    void soItDoesWhileTheLinksLosePackets() {
+        returnANode(Network.USUAL_LOSS, 50 + 35);
+    }
+
+    private void returnANode(double loss, long longestWaitMs) {
         play(s -> {
-            // A lost packet on the far link would add a round trip of its own, and hide a delay of that size.
-            s.network.setLoss(0);
+            s.network.setLoss(loss);
             s.clientsUse(s.a, s.c);
             s.b.kill();
             Venue live = venue(s, 1, s.a).send(250_000, CAPACITY_PER_MS / 2);
@@ -134,7 +143,7 @@ class FlowControlTest {
             s.b.start();
             live.longestWaitNs = 0;
             s.run(700);
-            assertThat(live.longestWaitNs).isLessThan(50 * MS);
+            assertThat(live.longestWaitNs).isLessThan(longestWaitMs * MS);
 
             s.network.setLoss(Network.USUAL_LOSS);
             s.b.inputCostNs = COST_NS;

@@ -8,6 +8,7 @@ class NarrowLinkTest {
     @Test
     void aFloodMakesNoAnswerStale() {
         flood(0, 40);
+        flood(Network.USUAL_LOSS, 40);
     }
 
     @Test
