@@ -116,7 +116,9 @@ class StepAsideTest {
 
             // Its ledger's queue holds 2 MiB, and its log 1 MiB more.
             assertThat(bytesBesideDownloads(s.c) - before).isLessThan(4 << 20);
-            assertThat(s.c.disk.list()).filteredOn(name -> name.endsWith("-received.tmp")).hasSizeLessThan(2);
+            assertThat(s.c.disk.list())
+                    .filteredOn(name -> name.endsWith("-received.tmp"))
+                    .hasSizeLessThan(2);
         });
     }
 
