@@ -76,7 +76,16 @@ The same three seeds fail without any of these changes. The model has two shards
 
 In seed 810726 a Logon with number 2 was cut before report 1 was resent. The venue reset at another node, which died. The third connection took the two Logons for one sequence that the shards had listed out of order.
 Journaling ResetSeqNumFlag would not help: a reset followed by Logon 2 is harmless, and a venue can reset without the flag. The missing fact was their order, so version 6 journals each Logon's SendingTime.
-A connection with no report is no longer continued if a Logon that was sent later went back in the numbers. Two Logons with one number, whose nodes both die at once, still look like a retry.
+A connection with no report is no longer continued if a Logon that was sent later went back in the numbers.
+
+That left two losses: a second Logon whose SendingTime is no later, and two Logons with one number, which were taken for a retry. One rule now covers both:
+**a later Logon whose number the earlier connection had already reached begins a new sequence.** A node already answered no Logon until the journal held it, so the journal knows which came first.
+Each Logon is dated by a Lamport clock, at its SendingTime or just after every Logon in the journal, whichever is later. The exception for retries is gone, since a FIX engine uses up a number on every Logon that it sends.
+An engine that does reuse the number gets a needless flag, but only if the first node died during the handshake. All six cases in `UnprovenLogonTest` failed before.
+
+The rule does not end the other known seeds, whose traces were read again. In 4960, 27509, 403867 and 406401 a venue that never resends starts a new sequence after a Logout, and queues exactly as many
+reports as the old sequence had numbers. In 810083 and 810211 it loses its store before any report is journaled. Either sends just what a well-behaved venue sends, which other tests require to be quiet.
+Seed 501388 is a false flag of the known kind: two nodes die while the two shards stall in turn.
 
 ## What failed
 

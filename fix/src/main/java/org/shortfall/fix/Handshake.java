@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress.State;
 import quickfix.field.ResetSeqNumFlag;
 
@@ -128,7 +129,22 @@ final class Handshake {
                 cameNs,
                 OptionalLong.empty(),
                 logonNumber(),
-                held.isEmpty() ? 0 : held.getFirst().sentNs()));
+                logonSentNs()));
+    }
+
+    /**
+     * Orders the session's Logons, as a Lamport clock does. No Logon is answered until the journal holds it, so each is dated after
+     * all that were answered before it, whatever the counterparty's clock says. SendingTime orders those that miss each other.
+     */
+    long logonSentNs() {
+        if (held.isEmpty()) {
+            return 0;
+        }
+        return copies().newest().stream()
+                .map(SessionCopy::latest)
+                .filter(other -> other.connection() != connection)
+                .mapToLong(other -> other.logonSentNs() + 1)
+                .reduce(Math.max(1, held.getFirst().sentNs()), Math::max);
     }
 
     /** Zero while a Logon that was dialled has no answer. */

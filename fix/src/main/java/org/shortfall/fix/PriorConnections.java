@@ -95,8 +95,6 @@ final class PriorConnections {
         if (basis == null || basis.bookmark.next() == 1) {
             onNewSequence();
         }
-        // A counterparty that had no answer may use the number again.
-        takeUp(each -> each.isOpening() && this.logonNumber > 1 && each.logonNumber == logonNumber);
     }
 
     /** Whether it logged out, and a connection that was only opening has begun another sequence since. */
@@ -285,8 +283,8 @@ final class PriorConnections {
     }
 
     /**
-     * Whether it is open with no report to prove its sequence by, and a Logon that was sent after its own went back in the numbers.
-     * Only SendingTime can tell that Logon from an earlier one of the same sequence that the shards heard of late.
+     * Whether it is open with no report to prove its sequence by, and a later Logon had a number that it had already reached.
+     * The shards may list connections out of order, so {@link Handshake#logonSentNs} says which is later.
      */
     private boolean isSuperseded(Earlier one) {
         return (one.isOpen() || one.isOpening())
@@ -295,7 +293,7 @@ final class PriorConnections {
                 && Stream.concat(earlier.stream(), late.stream())
                         .anyMatch(other -> other.logonSentNs > one.logonSentNs
                                 && other.logonNumber != 0
-                                && other.logonNumber < Math.max(one.logonNumber, one.bookmark.next()));
+                                && other.logonNumber < Math.max(one.logonNumber + 1, one.bookmark.next()));
     }
 
     private void addContinued(Earlier one) {

@@ -21,6 +21,7 @@ final class ModelVenue {
     private final Map<Integer, Kept> kept = new HashMap<>();
     private final boolean keepsReports;
     private int next = 1;
+    private Duration clockLag = Duration.ZERO;
     private @Nullable SimulatedSocket socket;
     private boolean ignoresResendRequests;
     private boolean isAccepted;
@@ -40,6 +41,10 @@ final class ModelVenue {
 
     int nextNumber() {
         return next;
+    }
+
+    void setClockBack(Duration step) {
+        clockLag = clockLag.plus(step);
     }
 
     void ignoreResendRequests() {
@@ -163,6 +168,7 @@ final class ModelVenue {
     }
 
     private String frame(int number, String type, String body) {
-        return RawVenue.frame(session, number, type, ModelTrades.TIME.format(time.now()), body);
+        return RawVenue.frame(
+                session, number, type, ModelTrades.TIME.format(time.now().minus(clockLag)), body);
     }
 }

@@ -119,6 +119,39 @@ class UnprovenLogonTest {
         cluster.assertFlagged();
     }
 
+    /** Each row gives the number of reports before the first Logon and before the second, and how far the clock goes back between them. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 30, true", "2, 1, 30, true", "0, 0, 0, true", "0, 0, 30, true", "1, 1, 0, true", "1, 1, 0, false"
+    })
+    void aLogonWhoseNumberIsNoHigherThanAnEarlierLogonsIsALossWhateverItsSendingTime(
+            int beforeFirst, int beforeSecond, int secondsBack, boolean secondNodeDies) {
+        FixSession session = SESSION.withDelivery(null, true, SessionHours.NONE, null, null);
+        cluster.declare(session);
+        venue = new ModelVenue(time, session, true);
+        trade(beforeFirst);
+        logOnAndKill("a1");
+        trade(1);
+        venue.renumber();
+        venue.setClockBack(Duration.ofSeconds(secondsBack));
+        trade(beforeSecond);
+        if (secondNodeDies) {
+            logOnAndKill("b2");
+            // A Logon that reaches no node uses up a number, which a GapFill will cover.
+            cluster.beginLogon(venue, "b2").kill();
+            trade(2);
+        }
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    /** The node dies as it answers, so the journal has only the beginning of its handshake. */
+    private void logOnAndKill(String name) {
+        SimulatedNode node = cluster.beginLogon(venue, name);
+        assertThat(time.passUntil(node.dropCopy.session()::isLoggedOn, A_WHILE)).isTrue();
+        node.kill();
+        time.pass(Duration.ofMillis(50));
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 0", "true, 3", ", 3", "false, 3"})
     void aReconnectionIsQuietIfAReportIsResentOrTheSessionDeclaresResends(@Nullable Boolean declared, int count) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timing null until the shard has acknowledged a report on the connection
  * @param logonNumber that of the counterparty's Logon, or zero if there is none, or all before it is accounted for
  * @param follows null, unless it was sent without waiting for these batches of fills: see {@link #ahead}
- * @param logonSentNs the Logon's SendingTime, by the counterparty's clock, or zero if it is not known
+ * @param logonSentNs the Logon's SendingTime, raised if need be above that of every Logon that the journal held; or zero if it is not known
  */
 public record SessionProgress(
         String source,
