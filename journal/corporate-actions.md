@@ -75,5 +75,12 @@ trades with their own times. `LateActionOfBuyerTest` covers each case.
 Those tests found a second cause. A split that was announced in advance took effect only at the next price or fill. If the merger came first, as it can
 while prices are interrupted, the split converted the merged shares too: 105 for 100. A merger now first applies both stocks' splits whose time has come.
 
-One case has no sign: a merger row with no `type` whose buyer is never defined is a plain change of symbol, so the buyer's earlier dividend is paid to the target's holders.
-With `type` `merger` that row is refused.
+## A merger into a buyer that was never defined
+
+A row with no `type` whose new symbol is undefined looks exactly like a change of symbol, so the buyer's earlier dividend was paid to the target's holders.
+
+| Option | Verdict |
+|---|---|
+| Require `type` on every row | Refuses every ordinary file of symbol changes that worked before |
+| Flag any late action from before the row | Flags a reverse split that is loaded just after its own change of symbol, which is common |
+| Count the row as a join of two stocks once an earlier split, dividend or trade uses the new symbol | Chosen. An input under the old symbol has the same meaning in both readings |

@@ -1,4 +1,7 @@
 package org.shortfall.ledger;
+import org.shortfall.model.Alias;
+import org.shortfall.model.Fill;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.call;
@@ -174,6 +177,49 @@ class LateActionOfBuyerTest {
 
         assertThat(desk.quantity("B", "X")).isEqualTo(100);
         assertThat(desk.cash("B")).isEqualByComparingTo(cash);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aChangeOfSymbolWithNoTypeMayBeAMergerIntoAnUndefinedBuyer(Action action) {
+        save(new SymbolChange("X", "NEW", 60 * SECOND));
+        restart(desk);
+
+        save(action.of("NEW", 50));
+
+        assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
+        save(new PriceConfirmation("NEW", "kim", "reconciled", 100 * SECOND));
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void theUndefinedBuyersOtherNamesCountToo() {
+        save(new SymbolChange("X", "NEW"), new Alias("NEW", "ISIN"));
+
+        save(Action.CASH_DIVIDEND.of("ISIN", 50));
+
+        assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
+    }
+
+    /** B bought the buyer's shares, which the target's dividend must not reach unnoticed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFillInTheUndefinedBuyerIsFlaggedByTheTargetsAction(boolean isFillFirst) {
+        save(new SymbolChange("X", "NEW", 60 * SECOND));
+        Input fill = new Fill("late", 1, "B", "", "NEW", 10, price("120"), 40 * SECOND);
+        Input dividend = Action.CASH_DIVIDEND.of("X", 50);
+
+        save(isFillFirst ? fill : dividend, isFillFirst ? dividend : fill);
+
+        assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X, 50,", "NEW, 70,", "NEW, 50, RENAME"})
+    void anActionThatIsCertainlyTheRenamedStocksFlagsNobody(String name, long timeS, SymbolChange.@Nullable Type type) {
+        save(new SymbolChange("X", "NEW", 60 * SECOND, type), Action.CASH_DIVIDEND.of(name, timeS));
+
+        assertThat(doubts(desk, "A")).isEmpty();
     }
 
     private void mergeAfterASplit(long statedS) {

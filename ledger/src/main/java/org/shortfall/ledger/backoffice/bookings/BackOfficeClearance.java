@@ -56,7 +56,7 @@ public final class BackOfficeClearance implements Clearance {
         long ofActionsNs = Math.max(state.dividends.latestPaidNs(), state.adjustments.latestConversionNs());
         return Math.max(
                 Math.max(ofAccountsNs, ofActionsNs),
-                state.names.instruments().formerOwners.latestNs());
+                Math.max(state.names.instruments().formerOwners.latestNs(), state.arrivals.latestJoinedNs()));
     }
 
     /** A later fill may show that a split's time has come. A replay that follows the postings must hear of every fill. */

@@ -91,10 +91,10 @@ public final class Disputes implements Section {
                     // It may have been refused before for having no time.
                     booked(id, split.timed(split.effectiveNs(), split.effectiveNs()));
                 }
-                state.arrivals.booked(id, split.effectiveNs());
+                state.arrivals.booked(id, split.instrument(), split.effectiveNs());
                 doubtIfCrossed(id, split);
             } else if (input instanceof Dividend dividend) {
-                state.arrivals.booked(id, dividend.exTimeNs());
+                state.arrivals.booked(id, dividend.instrument(), dividend.exTimeNs());
             }
         } else if (verdict.outcome() == Outcome.CONFLICT) {
             int other = state.names.instruments().survivor(ofEarlierCopy(input, id));
