@@ -17,6 +17,7 @@ import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.wire.ReasonLists;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.RequestCodec;
 import org.shortfall.protocol.wire.Response;
@@ -218,6 +219,8 @@ final class NodeLink {
         private long reachedPosition;
         private int introducedIn;
         private boolean runsPreviousRelease;
+        private boolean offeredToKeepReasons;
+        private @Nullable ReasonLists keptReasons;
 
         Attempt(long startedNs) {
             this.startedNs = startedNs;
@@ -264,7 +267,8 @@ final class NodeLink {
         }
 
         private void receive(ByteReader frame) {
-            switch (ResponseCodec.read(node.shard(), frame)) {
+            switch (decode(frame)) {
+                case Response.ReasonsRenumbered _ -> keptReasons = new ReasonLists();
                 case Response.Pong pong -> onPong(pong);
                 case Response.Part part -> onPart(part);
                 case Response.Failed(long id, var failure)
@@ -275,6 +279,17 @@ final class NodeLink {
                 }
                 case Response response -> router.onResponse(NodeLink.this, response);
             }
+        }
+
+        /** After a crash most answers carry several reasons, and each frame would spell out the same ones. */
+        private Response decode(ByteReader frame) {
+            ReasonLists reasons = keptReasons == null ? new ReasonLists() : keptReasons;
+            Response response = ResponseCodec.read(node.shard(), reasons, frame);
+            if (!offeredToKeepReasons && reasons.hasReadAny()) {
+                offeredToKeepReasons = true;
+                send(new Request.KeepReasons());
+            }
+            return response;
         }
 
         private void onPong(Response.Pong pong) {

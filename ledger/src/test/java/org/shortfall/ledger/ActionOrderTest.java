@@ -690,7 +690,7 @@ class ActionOrderTest {
             assertThat(desk.rig.apply(action, action).outcomes()).containsOnly(REFUSED);
             restart(desk);
 
-            desk.send(isAlias ? new Alias("X", name) : new SymbolChange("X", name));
+            desk.send(isAlias ? new Alias("X", name) : new SymbolChange("X", name, 0, SymbolChange.Type.RENAME));
             desk.send(new SymbolChange(name, "X"));
             assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
 

@@ -1,7 +1,4 @@
 package org.shortfall.ledger;
-import org.shortfall.model.Alias;
-import org.shortfall.model.Fill;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.call;
@@ -23,8 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Alias;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;

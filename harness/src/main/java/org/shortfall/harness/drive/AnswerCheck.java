@@ -1,5 +1,6 @@
 package org.shortfall.harness.drive;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
@@ -92,9 +93,13 @@ final class AnswerCheck {
     }
 
     private boolean isWronglyFlagged(Margin margin) {
-        return margin.incomplete()
-                && (margin.reasons().isEmpty()
-                        || !margin.reasons().stream().allMatch(isExpected.or(this::isOfASession)));
+        List<Reason> reasons = margin.reasons();
+        for (int i = 0; i < reasons.size(); i++) {
+            if (!isExpected.test(reasons.get(i)) && !isOfASession(reasons.get(i))) {
+                return true;
+            }
+        }
+        return margin.incomplete() && reasons.isEmpty();
     }
 
     /**
@@ -102,7 +107,7 @@ final class AnswerCheck {
      * one. A report that was really rejected is wrong where its session hears of it, and in the final check.
      */
     private boolean awaitsASession(Margin margin) {
-        return margin.incomplete() && margin.reasons().stream().anyMatch(this::isOfASession);
+        return hasSessions && margin.incomplete() && margin.reasons().stream().anyMatch(this::isOfASession);
     }
 
     private boolean isOfASession(Reason reason) {

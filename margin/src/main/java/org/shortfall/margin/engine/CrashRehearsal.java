@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.RiskProfile;
@@ -18,8 +19,10 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.PackedMargins;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
 /**
@@ -36,11 +39,15 @@ public final class CrashRehearsal {
     /** The JVM starts to note which branches a method takes only after some hundreds of calls. */
     private static final int CRASHES = 4;
 
+    private static final int DOUBTS_IN_EPOCH = 32;
+    private static final List<Reason.Cause> CAUSES =
+            List.of(Reason.Cause.UNQUOTED_OPTION, Reason.Cause.LAGGING_OPTION, Reason.Cause.LATE_TICK);
     private static final int TODAY = 20_000;
     private static final long CENT = ONE / 100;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Book book = new Book();
+    private final List<InstrumentReason> doubts = new ArrayList<>();
     /** The underlyings come first, and then a chain of options for each. */
     private final List<MarkedTerms> listings = new ArrayList<>();
 
@@ -168,6 +175,23 @@ public final class CrashRehearsal {
         while (book.reprice(delta, Book.TASKS_IN_SLICE) != Progress.DONE) {
             // A node would answer reads between the slices.
         }
+        changeDoubts(epoch);
         book.sweep((_, _) -> {}).finish();
+        int[] accounts = IntStream.range(0, ACCOUNTS).toArray();
+        book.valueAll(accounts, ACCOUNTS, new PackedMargins(ACCOUNTS, 1));
+    }
+
+    /** More and more options are left without a quote as the market falls. Their doubts end before the next fall. */
+    private void changeDoubts(int epoch) {
+        if (epoch % EPOCHS == 0) {
+            book.endDoubts(doubts);
+            doubts.clear();
+        }
+        List<InstrumentReason> raised = random.ints(DOUBTS_IN_EPOCH, UNDERLYINGS, INSTRUMENTS)
+                .mapToObj(option -> new InstrumentReason(
+                        option, Reason.of(CAUSES.get(option % CAUSES.size())).withInstrument(Integer.toString(option))))
+                .toList();
+        book.raiseDoubts(raised);
+        doubts.addAll(raised);
     }
 }

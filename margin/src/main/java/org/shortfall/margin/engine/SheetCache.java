@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import org.shortfall.margin.accounts.AccountStore;
 import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.accounts.Passes;
@@ -193,7 +192,7 @@ final class SheetCache implements MarginCache {
     }
 
     @Override
-    public void forEachUser(int instrument, IntConsumer visitor) {
+    public void forEachUser(int instrument, PositionVisitor visitor) {
         engine.forEachUser(instrument, visitor);
     }
 

@@ -3,7 +3,6 @@ package org.shortfall.margin.engine;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.shortfall.margin.accounts.AccountStore;
 import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.accounts.Passes;
@@ -92,7 +91,7 @@ final class ReferenceCache implements MarginCache {
     }
 
     @Override
-    public void forEachUser(int instrument, IntConsumer visitor) {}
+    public void forEachUser(int instrument, PositionVisitor visitor) {}
 
     @Override
     public Valuation value(int account) {

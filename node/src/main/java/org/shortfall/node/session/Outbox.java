@@ -6,7 +6,9 @@ import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.wire.ReasonLists;
 import org.shortfall.protocol.wire.Response;
 import org.shortfall.protocol.wire.ResponseCodec;
 import org.shortfall.transport.Connection;
@@ -30,6 +32,8 @@ final class Outbox {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private int sentOfFirst;
+    /** Null unless the client keeps reasons between frames. */
+    private @Nullable ReasonLists keptReasons;
 
     /** @param isCurrent false once accounts may have left the shard, when nothing that it says would be right for this client */
     Outbox(Connection connection, BooleanSupplier isCurrent) {
@@ -41,6 +45,20 @@ final class Outbox {
     /** Any thread. */
     void send(Response response) {
         send(ResponseCodec.encode(response));
+    }
+
+    /** On the loop, for a response that may have answers. */
+    void sendResult(Response response) {
+        send(ResponseCodec.encode(response, keptReasons == null ? new ReasonLists() : keptReasons));
+        if (keptReasons != null && keptReasons.isFull()) {
+            renumberReasons();
+        }
+    }
+
+    /** On the loop. */
+    void renumberReasons() {
+        keptReasons = new ReasonLists();
+        send(new Response.ReasonsRenumbered());
     }
 
     private void send(byte[] frame) {

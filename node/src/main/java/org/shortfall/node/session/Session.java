@@ -134,6 +134,7 @@ final class Session implements Connection.Listener {
         switch (request) {
             case Request.Hello _ -> throw new InvalidInputException("a connection takes only one hello");
             case Request.Ping ping -> pong(ping.clientNs());
+            case Request.KeepReasons _ -> outbox.renumberReasons();
             case Request.Define define -> translator.define(define);
             case Request.Unsubscribe unsubscribe -> open.unsubscribe(unsubscribe.id());
             case Request.Read read

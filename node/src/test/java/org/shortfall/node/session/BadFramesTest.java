@@ -8,6 +8,7 @@ import static org.shortfall.node.session.FakeCluster.fill;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,35 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
             node.heldReplies.take().run();
             assertThat(responses.take()).isInstanceOf(Response.Answered.class);
         }
+    }
+
+    @Test
+    void aReasonIsSpelledOutInEveryFrameUntilTheClientOffersToKeepIt() throws Exception {
+        String account = IntStream.range(0, 100)
+                .mapToObj(number -> "flagged" + number)
+                .filter(name -> Objects.requireNonNull(cluster.pinned()
+                                        .submitAndRead(fill(1, name, 1))
+                                        .join()
+                                        .answer())
+                                .tag()
+                                .shard()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        byte[] read = RequestCodec.encode(new Request.Read(1, Gate.CONFIRMED, AccountRefs.named(List.of(account))));
+        greet();
+        for (int i = 0; i < 2; i++) {
+            connection.send(read);
+            assertThat(((Response.Answered) responses.take())
+                            .answers()
+                            .margins()
+                            .reasons(0))
+                    .isEqualTo(FakeShard.reasonsOf(account));
+        }
+
+        connection.send(RequestCodec.encode(new Request.KeepReasons()));
+
+        assertThat(responses.take()).isInstanceOf(Response.ReasonsRenumbered.class);
     }
 
     @Test

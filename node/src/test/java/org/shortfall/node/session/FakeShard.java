@@ -17,6 +17,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
@@ -85,7 +86,13 @@ final class FakeShard implements NameIds {
 
     static Answer answer(String account, long equity, Tag tag) {
         Margin margin = new Margin(BigDecimal.valueOf(100 * equity, 2), BigDecimal.valueOf(0, 2), false, false);
-        return new Answer(account, margin, tag, 1, false);
+        return new Answer(account, margin.withReasons(reasonsOf(account)), tag, 1, false);
+    }
+
+    /** An account whose name starts with "flagged" has a reason of its own, and one that they all share. */
+    static List<Reason> reasonsOf(String account) {
+        Reason shared = Reason.of(Reason.Cause.SUSPECT_MARK);
+        return account.startsWith("flagged") ? List.of(shared, shared.withInstrument(account)) : List.of();
     }
 
     synchronized List<Answer> everyone() {

@@ -6,6 +6,7 @@ import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.fill;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Fill;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Gate;
@@ -43,6 +45,24 @@ class ReadTest extends WithCluster {
 
         assertThat(cluster.node("a1").gates)
                 .containsExactly(Gate.STALE_OK, Gate.CONFIRMED, Gate.after(1), Gate.after(2), Gate.CONFIRMED);
+    }
+
+    /** There are more reasons than a connection keeps, so they are numbered afresh several times. */
+    @Test
+    void eachAnswerHasItsOwnReasonsHoweverManyTheConnectionHasCarried() {
+        ShortfallClient client = cluster.pinned();
+        for (int batch = 0; batch < 60; batch++) {
+            List<Fill> fills = IntStream.range(1_000 * batch, 1_000 * (batch + 1))
+                    .mapToObj(number -> fill(number + 1, "flagged" + number % 7_000, 1))
+                    .toList();
+
+            assertThat(fills.stream().map(client::submitAndRead).toList())
+                    .extracting(ack ->
+                            Objects.requireNonNull(ack.join().answer()).margin().reasons())
+                    .isEqualTo(fills.stream()
+                            .map(fill -> FakeShard.reasonsOf(fill.account()))
+                            .toList());
+        }
     }
 
     @Test

@@ -25,23 +25,28 @@ final class AnswersCodec {
 
     private static final int REASONS = 1 << 6;
 
-    private final ReasonLists reasons = new ReasonLists();
+    private final ReasonLists reasons;
     private Tag tag;
 
     private AnswersCodec(int shard) {
+        this(shard, new ReasonLists());
+    }
+
+    private AnswersCodec(int shard, ReasonLists reasons) {
+        this.reasons = reasons;
         tag = new Tag(shard, 0, 0);
     }
 
-    static void writeUnnamed(AnswerRows answers, ByteWriter out) {
-        AnswersCodec codec = new AnswersCodec(0);
+    static void writeUnnamed(AnswerRows answers, ReasonLists reasons, ByteWriter out) {
+        AnswersCodec codec = new AnswersCodec(0, reasons);
         out.varint(answers.size());
         for (int row = 0; row < answers.size(); row++) {
             codec.write(answers, row, out);
         }
     }
 
-    static AnswerRows readUnnamed(int shard, ByteReader in) {
-        AnswersCodec codec = new AnswersCodec(shard);
+    static AnswerRows readUnnamed(int shard, ReasonLists reasons, ByteReader in) {
+        AnswersCodec codec = new AnswersCodec(shard, reasons);
         AnswerRows answers = new AnswerRows(in.count("the number of answers", in.remaining()));
         for (int row = 0; row < answers.size(); row++) {
             int flags = in.u8();

@@ -2,6 +2,7 @@ package org.shortfall.protocol.wire;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.shortfall.model.Reason;
@@ -9,20 +10,51 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.ReasonCodec;
 
-/** Codes the reasons of one message. Many answers share each, so it is spelt out once and then given by number. */
-final class ReasonLists {
+/**
+ * Codes lists of reasons, on one thread. Many answers share each reason, so it is spelled out once and then given by number. The numbers
+ * hold for one message, or from one {@link Response.ReasonsRenumbered} to the next.
+ */
+public final class ReasonLists {
+    // These bound what a connection keeps.
+    private static final int MOST_OBJECTS = 1 << 14;
+    private static final int MOST_SPELLED_BYTES = 1 << 20;
+
     private final Map<Reason, Integer> written = new HashMap<>();
     private final List<Reason> read = new ArrayList<>();
+    /** A reason's hash reads all its strings, which are seldom in the cache. */
+    private final IdentityHashMap<Reason, Integer> writtenObjects = new IdentityHashMap<>(0);
+
+    private long spelledBytes;
+
+    /** Whether the writer should start again with a new one. */
+    public boolean isFull() {
+        return writtenObjects.size() >= MOST_OBJECTS || spelledBytes >= MOST_SPELLED_BYTES;
+    }
+
+    public boolean hasReadAny() {
+        return !read.isEmpty();
+    }
 
     void write(List<Reason> reasons, ByteWriter out) {
         out.varint(reasons.size());
-        for (Reason reason : reasons) {
-            int next = written.size();
-            Integer known = written.putIfAbsent(reason, next);
-            out.varint(known == null ? next : known);
+        for (int i = 0; i < reasons.size(); i++) {
+            Integer known = writtenObjects.get(reasons.get(i));
             if (known == null) {
-                ReasonCodec.write(reason, out);
+                writeNewObject(reasons.get(i), out);
+            } else {
+                out.varint(known);
             }
+        }
+    }
+
+    private void writeNewObject(Reason reason, ByteWriter out) {
+        int next = written.size();
+        Integer number = written.computeIfAbsent(reason, _ -> next);
+        writtenObjects.put(reason, number);
+        out.varint(number);
+        if (number == next) {
+            int from = out.size();
+            spelledBytes += ReasonCodec.write(reason, out).size() - from;
         }
     }
 

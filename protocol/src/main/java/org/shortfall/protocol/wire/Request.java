@@ -62,4 +62,13 @@ public sealed interface Request {
     record Subscribe(long id, Gate gate, OptionalLong afterEpoch, long updates) implements Request {}
 
     record Unsubscribe(long id) implements Request {}
+
+    /** Says that the client can keep reasons from one frame to the next, so that the node need not spell them out in each. */
+    record KeepReasons() implements Request {
+        /** No call has this id. A node of an earlier release therefore refuses only this frame, and the client ignores that. */
+        @Override
+        public long id() {
+            return Long.MAX_VALUE;
+        }
+    }
 }

@@ -30,6 +30,7 @@ public final class RequestCodec {
     private static final int ASK = 7;
     private static final int SUBSCRIBE = 8;
     private static final int UNSUBSCRIBE = 9;
+    private static final int KEEP_REASONS = 10;
 
     private static final NameSpace[] SPACES = NameSpace.values();
     private static final Gate.Mode[] MODES = Gate.Mode.values();
@@ -45,6 +46,7 @@ public final class RequestCodec {
                         .string(hello.apiToken())
                         .i64(hello.clientNs())
                         .varint(hello.slotsVersion());
+            case Request.KeepReasons _ -> out.u8(KEEP_REASONS);
             case Request.Ping ping -> out.u8(PING).i64(ping.clientNs());
             case Request.Define define -> {
                 writeNames(define.names(), out.u8(DEFINE).u8(define.space().index()));
@@ -89,6 +91,7 @@ public final class RequestCodec {
         int code = in.u8();
         Request request = switch (code) {
             case HELLO -> readHello(in);
+            case KEEP_REASONS -> new Request.KeepReasons();
             case PING -> new Request.Ping(in.i64());
             case DEFINE -> readDefine(in);
             case SUBMIT ->

@@ -28,6 +28,12 @@ public sealed interface Response {
     /** A piece of a long frame, so that short ones can pass it. Long frames are sent one after another. */
     record Part(boolean last, byte[] bytes) implements Response {}
 
+    /**
+     * From here on, the {@link Acked} and {@link Answered} frames share one numbering of reasons, which starts again at zero. Only a client
+     * that has sent {@link Request.KeepReasons} gets this.
+     */
+    record ReasonsRenumbered() implements Response {}
+
     record Failed(long id, Failure failure) implements Response {}
 
     record Acked(long id, Receipt receipt) implements Response {}

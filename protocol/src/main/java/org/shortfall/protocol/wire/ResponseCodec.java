@@ -29,6 +29,7 @@ public final class ResponseCodec {
     private static final int LISTED = 8;
     private static final int STREAMED = 9;
     private static final int STREAM_GAP = 10;
+    private static final int REASONS_RENUMBERED = 11;
 
     private static final int HEADER_BYTES = 64;
     private static final int USUAL_ROW_BYTES = 14;
@@ -41,6 +42,11 @@ public final class ResponseCodec {
     private ResponseCodec() {}
 
     public static byte[] encode(Response response) {
+        return encode(response, new ReasonLists());
+    }
+
+    /** The reasons of an acknowledgement or a read go on from the numbers given so far. */
+    public static byte[] encode(Response response, ReasonLists numbered) {
         ByteWriter out = new ByteWriter(HEADER_BYTES + USUAL_ROW_BYTES * rowsOf(response)).varint(response.id());
         switch (response) {
             case Response.Failed(long _, Failure failure) ->
@@ -52,9 +58,9 @@ public final class ResponseCodec {
                         .bool(pong.serving())
                         .varint(pong.generation());
             case Response.Part part -> out.u8(PART).bool(part.last()).bytes(part.bytes());
-            case Response.Acked acked -> writeReceipt(acked.receipt(), out.u8(ACKED));
+            case Response.Acked acked -> writeReceipt(acked.receipt(), numbered, out.u8(ACKED));
             case Response.Answered answered -> {
-                AnswersCodec.writeUnnamed(answered.answers(), out.u8(ANSWERED));
+                AnswersCodec.writeUnnamed(answered.answers(), numbered, out.u8(ANSWERED));
                 out.i64(answered.agedAtNs());
             }
             case Response.Published(long _, FeedOutcome outcome) ->
@@ -71,6 +77,7 @@ public final class ResponseCodec {
                         streamed.listing(), out.u8(STREAMED).u8(streamed.event().ordinal()));
                 out.i64(streamed.agedAtNs());
             }
+            case Response.ReasonsRenumbered _ -> out.u8(REASONS_RENUMBERED);
             case Response.StreamGap gap -> out.u8(STREAM_GAP).string(gap.reason());
         }
         return out.toArray();
@@ -78,14 +85,18 @@ public final class ResponseCodec {
 
     /** {@code shard} is the sending node's, which tags leave out. */
     public static Response read(int shard, ByteReader in) {
+        return read(shard, new ReasonLists(), in);
+    }
+
+    public static Response read(int shard, ReasonLists numbered, ByteReader in) {
         long id = in.varint();
         int code = in.u8();
         Response response = switch (code) {
             case FAILED -> new Response.Failed(id, new Failure(in.choice("a failure's cause", CAUSES), in.string()));
             case PONG -> new Response.Pong(in.i64(), in.i64(), in.bool(), in.count("a generation", Integer.MAX_VALUE));
             case PART -> new Response.Part(in.bool(), in.bytes());
-            case ACKED -> new Response.Acked(id, readReceipt(shard, in));
-            case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, in), in.i64());
+            case ACKED -> new Response.Acked(id, readReceipt(shard, numbered, in));
+            case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, numbered, in), in.i64());
             case PUBLISHED ->
                 new Response.Published(id, new FeedOutcome(in.choice("a feed's status", STATUSES), in.string()));
             case RESULT -> new Response.Result(id, in.bytes(), in.i64(), readEnvelope(shard, in));
@@ -93,6 +104,7 @@ public final class ResponseCodec {
                 new Response.Listed(id, AnswersCodec.readListing(shard, in), in.i64(), readEnvelope(shard, in));
             case STREAMED ->
                 new Response.Streamed(id, in.choice("an event", EVENTS), AnswersCodec.readListing(shard, in), in.i64());
+            case REASONS_RENUMBERED -> new Response.ReasonsRenumbered();
             case STREAM_GAP -> new Response.StreamGap(id, in.string());
             default -> throw new InvalidInputException("a response has the unknown code " + code);
         };
@@ -128,7 +140,7 @@ public final class ResponseCodec {
         };
     }
 
-    private static void writeReceipt(Receipt receipt, ByteWriter out) {
+    private static void writeReceipt(Receipt receipt, ReasonLists numbered, ByteWriter out) {
         writeOutcomes(receipt.outcomes(), out.varint(receipt.position()));
         out.varint(receipt.reasons().size());
         new TreeMap<>(receipt.reasons())
@@ -136,7 +148,7 @@ public final class ResponseCodec {
         var answers = receipt.answers();
         out.bool(answers != null);
         if (answers != null) {
-            AnswersCodec.writeUnnamed(answers, out);
+            AnswersCodec.writeUnnamed(answers, numbered, out);
         }
         out.i64(receipt.agedAtNs()).varint(receipt.number());
     }
@@ -152,7 +164,7 @@ public final class ResponseCodec {
         out.varint(outcomes.length).column(codes, codes.length);
     }
 
-    private static Receipt readReceipt(int shard, ByteReader in) {
+    private static Receipt readReceipt(int shard, ReasonLists numbered, ByteReader in) {
         long position = in.varint();
         long[] codes = new long[in.count("the number of outcomes", Postings.MAX_ROWS)];
         in.column(codes, codes.length);
@@ -166,7 +178,7 @@ public final class ResponseCodec {
                 position,
                 outcomes,
                 reasons,
-                in.bool() ? AnswersCodec.readUnnamed(shard, in) : null,
+                in.bool() ? AnswersCodec.readUnnamed(shard, numbered, in) : null,
                 in.i64(),
                 in.varint());
     }
