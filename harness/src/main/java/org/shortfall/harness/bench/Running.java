@@ -1,5 +1,6 @@
 package org.shortfall.harness.bench;
 
+import org.shortfall.harness.drive.TickSupply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
@@ -34,8 +35,9 @@ public final class Running {
 
         this.clock = clock;
         new RunLog(folder).note(run);
+        TickSupply ticks = new TickSupply(workload, run.schedule(), parts.size());
         traffic = parts.stream()
-                .map(part -> new Traffic(new Stage(folder, workload, run, part, clock), floor))
+                .map(part -> new Traffic(new Stage(folder, workload, run, part, clock), ticks, floor))
                 .toList();
     }
 

@@ -32,14 +32,14 @@ final class Ticker extends Actor {
     private final boolean isAtMetroSite;
     private final List<Feed> feeds;
 
-    Ticker(Stage stage, Interfaces interfaces, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
+    Ticker(Stage stage, Interfaces interfaces, TickSupply supply, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
         super(stage);
         this.desksAreDone = desksAreDone;
         client = stage.openClient();
         instruments = stage.workload().instruments();
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isAtMetroSite = stage.isAtMetroSite();
-        feeds = feedIndexes.stream().map(index -> new Feed(index, interfaces)).toList();
+        feeds = feedIndexes.stream().map(index -> new Feed(index, interfaces, supply.take(index))).toList();
     }
 
     @Override
@@ -78,10 +78,10 @@ final class Ticker extends Actor {
         private final long delayNs;
         private boolean more;
 
-        Feed(int index, Interfaces interfaces) {
+        Feed(int index, Interfaces interfaces, PricedTicks ticks) {
             this.index = index;
             publisher = interfaces.feed(client, WorkloadInstruments.feedName(index));
-            ticks = new PricedTicks(stage.workload(), stage.schedule(), index);
+            this.ticks = ticks;
             batch = new TickBatch(stage, publisher, index);
             delayNs = TickStream.delayNs(index, stage.siteIndex());
             faults = new FeedFaults(stage.schedule().seed(), stage.siteIndex(), index, stage.atSite());

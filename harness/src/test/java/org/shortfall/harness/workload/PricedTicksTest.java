@@ -7,11 +7,15 @@ import org.junit.jupiter.api.Test;
 
 class PricedTicksTest {
     @Test
-    void makingTicksAheadChangesNone() {
+    void everyCursorGivesThePlainTicksHoweverFarItLags() {
         Workload workload = new Workload(new BookShape(0.01, 5302, false, true));
         Schedule schedule = new Schedule(5302, Day.CRASH, true, 0, 2, List.of(new Load(0, 300_000, 0)));
-        TickStream plain = workload.ticks(schedule, 0);
-        PricedTicks ahead = new PricedTicks(workload, schedule, 0);
+        for (PricedTicks cursor : PricedTicks.cursors(workload, schedule, 0, 3)) {
+            assertSameTicks(workload.ticks(schedule, 0), cursor);
+        }
+    }
+
+    private static void assertSameTicks(TickStream plain, PricedTicks ahead) {
         int same = 0;
         while (plain.next()
                 && ahead.next()
