@@ -68,13 +68,18 @@ final class EpochCutter {
         cutMarks(advanced, mentions.take(nowNs), wanted, nowNs);
     }
 
+    /** A cut with more marks than this is split into several epochs. */
+    static int mostMarks(PriceDesk.Output output) {
+        return output.peersReadVersion6() ? Marks.MAX_SIZE : Marks.MAX_SIZE_BEFORE_V6;
+    }
+
     void undated() {
         undating = false;
         proposed.clear();
     }
 
     private void cutMarks(List<Watermark> watermarks, List<Mentions> named, boolean wanted, long nowNs) {
-        List<Marks> parts = table.takeUnsent();
+        List<Marks> parts = table.takeUnsent(mostMarks(output));
         for (Marks part : parts.subList(0, parts.size() - 1)) {
             propose(Epoch.KEEP_DATES, part, List.of(), List.of(), nowNs);
         }

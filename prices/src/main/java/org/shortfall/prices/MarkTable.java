@@ -170,9 +170,9 @@ final class MarkTable {
         }
     }
 
-    /** The marks for the next epoch, in parts of at most {@link Marks#MAX_SIZE}. There is always a part. */
-    List<Marks> takeUnsent() {
-        return take(unsent, Marks.MAX_SIZE);
+    /** The marks for the next epoch, in parts of at most so many. There is always a part. */
+    List<Marks> takeUnsent(int mostInPart) {
+        return take(unsent, mostInPart);
     }
 
     /** Forgets what earlier terms cut, since their epochs may never commit. */

@@ -1,5 +1,7 @@
 package org.shortfall.prices;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.prices.Durations.MS;
@@ -172,9 +174,11 @@ class PriceDeskTest {
         assertThat(leader.desk.freshness().ageMs(leader.epoch, 1L << 63)).isEqualTo(Answer.UNKNOWN_AGE);
     }
 
-    @Test
-    void aLargeCutIsSplitWithTheWatermarkInTheLastEpoch() {
-        int count = Marks.MAX_SIZE + 10;
+    @ParameterizedTest
+    @CsvSource({"true, 65536", "false, 524288"})
+    void aLargeCutIsSplitWithTheWatermarkInTheLastEpoch(boolean isUpgrading, int mostMarks) {
+        shard.isUpgrading = isUpgrading;
+        int count = mostMarks + 10;
         IntStream.range(2, count).forEach(id -> shard.define(id, Instrument.stock("S" + id, 1), 0));
         shard.time.runMs(100);
         shard.journal("a fill, whose epoch starts the interval");
@@ -185,7 +189,7 @@ class PriceDeskTest {
         List<Epoch> epochs = shard.epochs().reversed().stream()
                 .dropWhile(epoch -> epoch.marks().size() == 0)
                 .toList();
-        assertThat(epochs.get(1).marks().size()).isEqualTo(Marks.MAX_SIZE);
+        assertThat(epochs.get(1).marks().size()).isEqualTo(mostMarks);
         assertThat(epochs.get(1).watermarks()).isEmpty();
         assertThat(epochs.get(0).marks().size()).isEqualTo(8);
         assertThat(epochs.get(0).watermarks()).hasSize(1);

@@ -4,8 +4,14 @@ import java.util.Arrays;
 
 /** Prices with their source times, in columns, by ascending instrument id. Immutable. */
 public final class Marks {
-    /** Keeps one encoded set under 1.3 MB, whatever its values. */
-    public static final int MAX_SIZE = 65_536;
+    /**
+     * Every epoch costs a sweep of all accounts, so one must hold a whole round of the widest book, even in a crash. This many marks
+     * usually take 1.5 MB. They never take over 11 MB, which still fits a peer's message.
+     */
+    public static final int MAX_SIZE = 1 << 19;
+
+    /** Releases before version 6 refuse a larger set. */
+    public static final int MAX_SIZE_BEFORE_V6 = 1 << 16;
 
     public static final Marks NONE = new Builder(0).build();
 
