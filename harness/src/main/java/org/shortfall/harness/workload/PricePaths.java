@@ -21,7 +21,7 @@ public final class PricePaths {
     private final Dice bounces;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private double fetched;
+    private long fetched;
 
     PricePaths(WorkloadInstruments instruments, Probes probes, Schedule schedule) {
         this.instruments = instruments;
@@ -39,21 +39,20 @@ public final class PricePaths {
         if (instruments.probes.holds(instrument)) {
             return probes.cents(instrument - instruments.probes.first(), timeNs);
         }
-        int leader = instruments.leader(instrument);
+        int leader = instruments.pricing.leader(instrument);
         double marketMove = MARKET_SHARE_OF_NOISE * wander(-1, timeNs) - CRASH_FALL * crashProgress(timeNs);
-        double move = instruments.isSilent(instruments.underlying(instrument))
+        double move = instruments.isSilent(instruments.pricing.underlying(instrument))
                 ? 0
                 : betas.between(leader, 0.5, 1.5) * marketMove + wander(leader, timeNs);
-        double mid = instruments.centsAfter(instrument, move);
+        double mid = instruments.pricing.centsAfter(instrument, move);
         return Math.max(1, Math.round(mid + bounces.between(timeNs * 31 + instrument, -1, 1)));
     }
 
     /** Reads ahead what pricing a range of these will need. It only makes that faster. */
     void fetch(int[] coming, int from, int to) {
-        double sum = 0;
+        long sum = 0;
         for (int row = from; row < to; row++) {
-            int instrument = coming[row];
-            sum += instruments.centsAfter(instrument, 0) + instruments.leader(instrument);
+            sum += instruments.pricing.prefetch(coming[row]);
         }
         fetched = sum;
     }

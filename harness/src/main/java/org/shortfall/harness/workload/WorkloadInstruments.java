@@ -48,6 +48,8 @@ public final class WorkloadInstruments {
     /** Null in the tidy book, whose instruments have nothing to do with each other, bar an option and its stock. */
     final @Nullable ListedMarket listed;
 
+    final PricingRows pricing;
+
     private final int feeds;
     private final boolean suppliesVectors;
     private final BitSet silent = new BitSet();
@@ -56,8 +58,6 @@ public final class WorkloadInstruments {
     private final int[] openingCents;
     private final int[] underlyings;
     private final int[] leaders;
-    private final float[] deltas;
-    private final @Nullable OptionQuote[] quotes;
 
     WorkloadInstruments(BookShape shape) {
         int count = shape.instruments();
@@ -72,10 +72,9 @@ public final class WorkloadInstruments {
         listed = shape.untidy() ? new ListedMarket(stocks, futures, indexes, options, shape.market(), dice) : null;
         names = new String[count];
         leaders = new int[count];
-        quotes = new OptionQuote[listed == null ? 0 : count];
         openingCents = new int[count];
         underlyings = new int[count];
-        deltas = new float[count];
+        pricing = new PricingRows(count);
         IntStream.range(0, count).parallel().filter(i -> !options.holds(i)).forEach(this::defineOutright);
         IntStream.range(options.first(), options.end()).parallel().forEach(this::defineOption);
         Dice silence = dice.fork("silence");
@@ -99,7 +98,8 @@ public final class WorkloadInstruments {
         openingCents[index] = (int) (futures.holds(index) ? cents * (1 + 0.01 * (index - leader)) : cents);
         leaders[index] = leader;
         underlyings[index] = index;
-        deltas[index] = 1;
+        pricing.setFamily(index, index, leader);
+        pricing.followByDelta(index, openingCents[index], openingCents[index], 1);
     }
 
     /** Popular options are on popular stocks, which also have the most. */
@@ -110,12 +110,13 @@ public final class WorkloadInstruments {
                 : (int) (stocks.count() * rank * dice.fork("underlying").uniform(index));
         leaders[index] = leaders[underlyings[index]];
         OptionPricer model = optionModel(index);
-        double spot = openingCents[underlyings[index]];
+        int spot = openingCents[underlyings[index]];
         names[index] = names[underlyings[index]] + (model.call() ? "-C" : "-P") + index;
         openingCents[index] = (int) Math.max(1, Math.round(model.value(spot)));
+        pricing.setFamily(index, underlyings[index], leaders[index]);
         switch (model) {
-            case OptionModel tidy -> deltas[index] = (float) tidy.delta(spot);
-            case OptionQuote quote -> quotes[index] = quote;
+            case OptionModel tidy -> pricing.followByDelta(index, spot, openingCents[index], (float) tidy.delta(spot));
+            case OptionQuote quote -> pricing.followQuote(index, spot, quote);
         }
     }
 
@@ -180,15 +181,6 @@ public final class WorkloadInstruments {
     /** The instrument that names its class, and whose moves it follows. */
     int leader(int instrument) {
         return leaders[instrument];
-    }
-
-    /** Its price once its underlying has moved by this share. A tidy option follows only by its opening delta. */
-    double centsAfter(int instrument, double move) {
-        int spotCents = openingCents[underlyings[instrument]];
-        OptionQuote quote = listed == null ? null : quotes[instrument];
-        return quote != null
-                ? quote.value(spotCents * (1 + move))
-                : openingCents[instrument] + (double) deltas[instrument] * spotCents * move;
     }
 
     /** The exposure of one share or contract. */
