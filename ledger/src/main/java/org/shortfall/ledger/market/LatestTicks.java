@@ -24,10 +24,13 @@ final class LatestTicks {
         return pages.read(id >>> PAGE_BITS)[slot(id) + 1];
     }
 
-    void set(int id, long price, long timeNs) {
+    /** Returns the old price. */
+    long replace(int id, long price, long timeNs) {
         long[] page = pages.write(id >>> PAGE_BITS);
+        long old = page[slot(id)];
         page[slot(id)] = price;
         page[slot(id) + 1] = timeNs;
+        return old;
     }
 
     LatestTicks copy() {
