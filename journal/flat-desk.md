@@ -9,6 +9,9 @@ so it could not keep up. A follower whose ledger lagged needed 39 to 53.
 The figures here are milliseconds for each 25, from `DeskSpeed 10` and `PublisherSpeed`. They ran on four cores of a busy 32-core AMD EPYC machine, whose
 32 MiB of last-level cache was shared with other work. Ranges are over single seconds, and like runs differ by up to a third.
 
+Both builds ran the same `DeskSpeed` classes, with the same workload. No figure for the desk includes the encoding of an epoch, which is listed [separately](#the-publisher-and-the-codings).
+In a node the leader's `prices` thread does that too, so add 3 to 4 ms to its figures. Older entries used a tidy book and included the encoding, and are not comparable.
+
 ## The limit
 
 A random cache line costs 4 to 9 ns there if reads overlap, and about 170 if they don't. The desk must touch one line for each tick, one for each mark that it

@@ -1,7 +1,5 @@
 package org.shortfall.prices;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.prices.Durations.MS;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
@@ -23,7 +23,6 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.Marks;
 
 class PriceDeskTest {
     private final FakeShard shard = new FakeShard(3);
@@ -284,9 +283,11 @@ class PriceDeskTest {
     private void imageOf(FakeSite site, int count) {
         for (int from = 2, part = 0; from < count; from += Ticks.MAX_SIZE, part++) {
             int to = Math.min(count, from + Ticks.MAX_SIZE);
-            Ticks ticks = ticks(IntStream.range(from, to)
-                    .mapToObj(id -> new Tick("S" + id, 2, now()))
-                    .toArray(Tick[]::new));
+            Ticks ticks = new Ticks(
+                    IntStream.range(from, to).toArray(),
+                    List.of(),
+                    IntStream.range(from, to).mapToLong(_ -> 2).toArray(),
+                    IntStream.range(from, to).mapToLong(_ -> now()).toArray());
             assertThat(site.publish(new FeedMessage("main", 1, true, part, to == count, now(), ticks)))
                     .isEqualTo(FeedOutcome.ACCEPTED);
         }

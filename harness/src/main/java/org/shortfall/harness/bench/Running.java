@@ -1,11 +1,11 @@
 package org.shortfall.harness.bench;
 
-import org.shortfall.harness.drive.TickSupply;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.drive.Stage;
+import org.shortfall.harness.drive.TickSupply;
 import org.shortfall.harness.drive.Traffic;
 import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;

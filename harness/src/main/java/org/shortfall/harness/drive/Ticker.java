@@ -32,14 +32,21 @@ final class Ticker extends Actor {
     private final boolean isAtMetroSite;
     private final List<Feed> feeds;
 
-    Ticker(Stage stage, Interfaces interfaces, TickSupply supply, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
+    Ticker(
+            Stage stage,
+            Interfaces interfaces,
+            TickSupply supply,
+            List<Integer> feedIndexes,
+            BooleanSupplier desksAreDone) {
         super(stage);
         this.desksAreDone = desksAreDone;
         client = stage.openClient();
         instruments = stage.workload().instruments();
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isAtMetroSite = stage.isAtMetroSite();
-        feeds = feedIndexes.stream().map(index -> new Feed(index, interfaces, supply.take(index))).toList();
+        feeds = feedIndexes.stream()
+                .map(index -> new Feed(index, interfaces, supply.take(index)))
+                .toList();
     }
 
     @Override

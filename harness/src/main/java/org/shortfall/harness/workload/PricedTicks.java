@@ -39,7 +39,9 @@ public final class PricedTicks {
         Chunk start = new Chunk();
         Producer producer = new Producer(workload, schedule, feed, start);
         producer.orderUpTo(CHUNKS_AHEAD);
-        return Stream.generate(() -> new PricedTicks(producer, start)).limit(count).toList();
+        return Stream.generate(() -> new PricedTicks(producer, start))
+                .limit(count)
+                .toList();
     }
 
     /** Moves to the next tick, if there is one. */
@@ -88,8 +90,9 @@ public final class PricedTicks {
             for (; chunksOrdered < chunks; chunksOrdered++) {
                 CompletableFuture<Chunk> previous = lastDrawn;
                 lastDrawn = previous.thenApplyAsync(_ -> draw());
-                var _ = lastDrawn.thenApplyAsync(this::price).handle((chunk, failure) ->
-                        failure == null
+                var _ = lastDrawn
+                        .thenApplyAsync(this::price)
+                        .handle((chunk, failure) -> failure == null
                                 ? previous.join().next.complete(chunk)
                                 : previous.join().next.completeExceptionally(failure));
             }

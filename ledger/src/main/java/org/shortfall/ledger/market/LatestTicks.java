@@ -25,7 +25,7 @@ final class LatestTicks {
     }
 
     /** Returns the old price. */
-    long replace(int id, long price, long timeNs) {
+    long set(int id, long price, long timeNs) {
         long[] page = pages.write(id >>> PAGE_BITS);
         long old = page[slot(id)];
         page[slot(id)] = price;
