@@ -8,6 +8,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.accounts.Lots;
 import org.shortfall.margin.nets.NetPrefetcher;
+import org.shortfall.model.Quantity;
 
 /**
  * The followed accounts' positions in instruments whose latest terms the sheet has not seen. They wait here, outside the nets, until the
@@ -67,6 +68,7 @@ final class WaitingPositions {
         ofRules.clear();
         ofPortfolio.clear();
         if (!lifted.isEmpty()) {
+            mergeLiftedWithChanges();
             for (int from = 0; from < lifted.size(); from += 2 * NetPrefetcher.MOST) {
                 putBack(engine, from, Math.min(lifted.size(), from + 2 * NetPrefetcher.MOST));
             }
@@ -76,6 +78,18 @@ final class WaitingPositions {
             byAccount.forEach((account, positions) ->
                     positions.forEach((instrument, quantity) -> engine.lotChanged(account, instrument, quantity)));
             byAccount = new HashMap<>();
+        }
+    }
+
+    /** A lifted position that has since been closed must not go back, as its instrument's id may by now mean something else. */
+    private void mergeLiftedWithChanges() {
+        for (int at = lifted.size() - 2; at >= 0 && !byAccount.isEmpty(); at -= 2) {
+            int instrument = (int) lifted.getLong(at);
+            if (byAccount.getOrDefault(accountAt(at), Map.of()).containsKey(instrument)) {
+                add(accountAt(at), instrument, Quantity.toBigDecimal(lifted.getLong(at + 1)));
+                lifted.fastUnorderedRemove(at + 1);
+                lifted.fastUnorderedRemove(at);
+            }
         }
     }
 

@@ -71,15 +71,15 @@ final class Books {
         });
     }
 
-    /** Takes every book through a round. Between slices, {@code unfinished} is told the index of a book that is still in it. */
+    /** Takes every book through a round. After each slice but its last, {@code unfinished} is given the book's index, on the book's thread. */
     void round(MarketDelta delta, Random order, IntConsumer unfinished) {
         if (hasThreads) {
-            together(index -> roundOnOwnThread(index, delta));
+            together(index -> roundOnOwnThread(index, delta, unfinished));
             return;
         }
         Progress[] progress = new Progress[books.size()];
         Arrays.fill(progress, Progress.WORKING);
-        for (int turn = 0; Stream.of(progress).anyMatch(each -> each != Progress.DONE); turn++) {
+        while (Stream.of(progress).anyMatch(each -> each != Progress.DONE)) {
             for (int index = 0; index < progress.length; index++) {
                 if (wakes.get(index).drainPermits() > 0 && progress[index] == Progress.WAITING) {
                     progress[index] = Progress.WORKING;
@@ -90,17 +90,16 @@ final class Books {
             if (progress[index] == Progress.WORKING) {
                 progress[index] = books.get(index).reprice(delta, 1);
             }
-            // A round of many tiles has thousands of turns, so later ones are sampled.
-            if (progress[index] != Progress.DONE && order.nextInt(1 + turn / 4) == 0) {
+            if (progress[index] != Progress.DONE) {
                 unfinished.accept(index);
             }
         }
     }
 
-    private void roundOnOwnThread(int index, MarketDelta delta) {
-        Progress progress = Progress.WORKING;
-        while (progress != Progress.DONE) {
-            progress = books.get(index).reprice(delta, 1);
+    private void roundOnOwnThread(int index, MarketDelta delta, IntConsumer unfinished) {
+        Book book = books.get(index);
+        for (Progress progress = book.reprice(delta, 1); progress != Progress.DONE; progress = book.reprice(delta, 1)) {
+            unfinished.accept(index);
             if (progress == Progress.WAITING) {
                 wakes.get(index).acquireUninterruptibly();
             }

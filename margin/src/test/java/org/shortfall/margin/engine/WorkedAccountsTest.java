@@ -58,6 +58,20 @@ class WorkedAccountsTest {
     }
 
     @Test
+    void aPositionThatIsClosedWhileItWaitsForNewTermsIsNotPutBack() {
+        int undefined = 2;
+        book.setDate(20_000);
+        book.defineInstrument(OTHER, option(Kind.CALL, SHARE, "50").withExpiryDay(20_000), price("1"));
+        book.fill(ACCOUNT, 0, OTHER, shares(1), 0);
+        book.value(ACCOUNT);
+
+        book.setDate(20_001);
+        book.setQuantity(ACCOUNT, 0, OTHER, BigDecimal.ZERO);
+        book.defineInstrument(OTHER, option(Kind.CALL, undefined, "50").withExpiryDay(20_100), 0);
+        expect("0.00", "0.00");
+    }
+
+    @Test
     void aHouseMultiplierThatFollowsAFractionalFillLeavesNoChargeOnceTheAccountIsFlat() {
         int call = 2;
         Terms grouped = STOCK.withRisk(STOCK.risk().inGroup("G", price("0.5")));
