@@ -86,4 +86,7 @@ A second reader, a model, read the sheet and most of the engine, and ran the two
 A house multiplier that came between a fractional fill and the next valuation left a charge that never went away. The engine now settles its waiting changes first, and `WorkedAccountsTest` has the case.
 That class had also stopped reaching the engine, because it ran under version 1.
 
-One finding is open. If a position is closed while its terms are changing, and its instrument is then redefined as an option on an undefined underlying, the next round throws. The ledger appears never to define such an option.
+A second finding was fixed later. If a position was closed while its terms were changing, and its instrument was then redefined as an option on an undefined underlying, the next round threw.
+
+A third reader compared each SIMD kernel of the pricer with its scalar twin, and found no difference. Three million options beyond the test's ranges also got equal gains from both, at 512 and at 256 bits.
+They had strikes of zero and below, negative rates, volatilities of up to 10,000%, expiries of up to a century, and marks at their ceilings.
