@@ -1,5 +1,9 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Input;
+import java.util.stream.IntStream;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
@@ -59,6 +63,28 @@ class DropCopyInputsTest {
             assertThat(desk.send(new GapDismissal("G", "ann", "loaded"))).isEqualTo(Outcome.SAVED);
             assertThat(flagged()).isEmpty();
         }
+    }
+
+    /** Sessions that fall behind together open and end their gaps just when the shard has least time. */
+    @Test
+    void aGapCostsNoObjectForEachAccount() {
+        int accounts = 20_000;
+        for (int first = 0; first < accounts; first += 1000) {
+            desk.rig.apply(IntStream.range(first, first + 1000)
+                    .mapToObj(number -> account("N" + number))
+                    .toArray(Input[]::new));
+        }
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long bytes = 0;
+        for (String gap : List.of("loads the classes", "is measured")) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            desk.send(new SourceGap("drop", gap, "message 3 is missing"));
+            assertThat(desk.rig.margin("N19999").incomplete()).isTrue();
+            desk.send(new GapDismissal(gap, "ann", "loaded"));
+            assertThat(desk.rig.margin("N19999").incomplete()).isFalse();
+            bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        }
+        assertThat(bytes / accounts).isLessThan(16);
     }
 
     @Test

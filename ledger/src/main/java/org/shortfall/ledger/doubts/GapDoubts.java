@@ -1,5 +1,8 @@
 package org.shortfall.ledger.doubts;
 
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.margin.engine.SharedDoubts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -24,11 +27,21 @@ public final class GapDoubts implements Section {
             String source, StoredReason stored, Reason reason, long position, BitSet accounts, BitSet dismissed) {}
 
     private final Map<StoredReason, Open> open = new TreeMap<>();
-    private final Consumer<BitSet> onChanged;
 
-    /** {@code onChanged} hears of the accounts whose reasons may have changed. */
-    public GapDoubts(Consumer<BitSet> onChanged) {
-        this.onChanged = onChanged;
+    /** Accounts that no open gap can be new to, which spares their executions a look at each gap. */
+    private final BitSet inEveryGap = new BitSet();
+
+    private boolean hasChanged;
+
+    /** What the books must hear, or null if nothing has changed since the last call. */
+    public @Nullable BookEffect takeChanges() {
+        if (!hasChanged) {
+            return null;
+        }
+        hasChanged = false;
+        return new BookEffect.OpenGaps(new SharedDoubts(open.values().stream()
+                .map(gap -> new SharedDoubts.Doubt(gap.reason, (BitSet) gap.accounts.clone()))
+                .toList()));
     }
 
     public Collection<Open> all() {
@@ -58,20 +71,25 @@ public final class GapDoubts implements Section {
     }
 
     private void file(Open gap) {
+        if (open.isEmpty()) {
+            inEveryGap.or(gap.accounts);
+        }
+        inEveryGap.and(gap.accounts);
         open.put(gap.stored, gap);
-        onChanged.accept(gap.accounts);
+        hasChanged = true;
     }
 
-    /** The account may trade on these sources. Returns whether that gives it a new reason. */
-    public boolean join(Predicate<String> sources, int account) {
-        boolean isNew = false;
+    /** The account may trade on these sources. */
+    public void join(Predicate<String> sources, int account) {
+        if (inEveryGap.get(account)) {
+            return;
+        }
         for (Open gap : open.values()) {
             if (sources.test(gap.source) && !gap.accounts.get(account) && !gap.dismissed.get(account)) {
                 gap.accounts.set(account);
-                isNew = true;
+                hasChanged = true;
             }
         }
-        return isNew;
     }
 
     /** Takes one account out of the chosen gaps for good, and says whether it was in any. */
@@ -84,6 +102,7 @@ public final class GapDoubts implements Section {
                 any = true;
             }
         }
+        hasChanged |= any;
         return any;
     }
 
@@ -92,10 +111,8 @@ public final class GapDoubts implements Section {
         List<Open> ended = open.values().stream()
                 .filter(gap -> gap.stored.input().equals(name))
                 .toList();
-        for (Open gap : ended) {
-            open.remove(gap.stored);
-            onChanged.accept(gap.accounts);
-        }
+        ended.forEach(gap -> open.remove(gap.stored));
+        hasChanged |= !ended.isEmpty();
         return !ended.isEmpty();
     }
 

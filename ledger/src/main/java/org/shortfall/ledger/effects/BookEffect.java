@@ -1,5 +1,6 @@
 package org.shortfall.ledger.effects;
 
+import org.shortfall.margin.engine.SharedDoubts;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +40,13 @@ public sealed interface BookEffect extends Effect {
             if (version.has(RuleChange.STRICT_OPENINGS)) {
                 book.keepProvenance();
             }
+        }
+    }
+
+    record OpenGaps(SharedDoubts doubts) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setSharedDoubts(doubts);
         }
     }
 

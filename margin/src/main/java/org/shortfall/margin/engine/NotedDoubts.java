@@ -57,7 +57,7 @@ public final class NotedDoubts {
         if (had || doubted.get(account)) {
             setTold(
                     account,
-                    reasons.ofAccount(account).stream()
+                    reasons.ownOf(account).stream()
                             .filter(reason -> !reason.cause().isNoted())
                             .toList());
         }

@@ -129,8 +129,8 @@ public record Gaps(Sections state) {
 
     /** Follows each definition of an account that is saved. */
     public void afterDefined(int account) {
-        if (flagsEveryAccount() && state.doubts.ofGaps.join(source -> mayTrade(source, account), account)) {
-            state.doubts.ownDoubtsChanged(account);
+        if (flagsEveryAccount()) {
+            state.doubts.ofGaps.join(source -> mayTrade(source, account), account);
         }
     }
 
@@ -151,8 +151,8 @@ public record Gaps(Sections state) {
                     StoredReason.of(Reason.Cause.UNLISTED_ACCOUNT)
                             .withInput(Phrase.of(Wording.SOURCE_OF_TRADE, source)));
         }
-        if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source::equals, account)) {
-            state.doubts.ownDoubtsChanged(account);
+        if (!state.doubts.ofGaps.isEmpty()) {
+            state.doubts.ofGaps.join(source::equals, account);
         }
         if (state.doubts.onAccounts.awaitedExecIds().isEmpty()) {
             return;
