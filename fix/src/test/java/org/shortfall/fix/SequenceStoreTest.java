@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -66,11 +67,25 @@ class SequenceStoreTest {
             assertThat(afterCrash).isGreaterThanOrEqualTo(store.getNextSenderMsgSeqNum());
             written.add(afterCrash);
         }
-        store.tick();
-        store.tick();
+        store.tick(false);
+        store.tick(false);
 
         assertThat(written).hasSizeLessThan(10);
         assertThat(open().getNextSenderMsgSeqNum()).isEqualTo(3001);
+    }
+
+    @Test
+    void noReplyOfABusySessionWaitsForTheDiskEvenAfterAStall() {
+        SequenceStore store = open();
+        IntStream.range(0, 10).forEach(_ -> store.incrNextSenderMsgSeqNum());
+        for (int tick = 0; tick < 100; tick++) {
+            store.tick(true);
+            int onDisk = open().getNextSenderMsgSeqNum();
+            IntStream.range(0, tick % 10 < 3 ? 0 : 50).forEach(_ -> store.incrNextSenderMsgSeqNum());
+            assertThat(open().getNextSenderMsgSeqNum())
+                    .isEqualTo(onDisk)
+                    .isGreaterThanOrEqualTo(store.getNextSenderMsgSeqNum());
+        }
     }
 
     @Test
