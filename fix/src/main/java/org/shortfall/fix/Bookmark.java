@@ -65,6 +65,10 @@ record Bookmark(
         return new Bookmark(Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes);
     }
 
+    Bookmark withNoLogout() {
+        return new Bookmark(firstMissing, next, landmark, false, dropped, answersProbes);
+    }
+
     Bookmark answeringProbes(boolean answers) {
         return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers);
     }

@@ -57,6 +57,7 @@ final class PriorConnections {
 
     private final List<Earlier> earlier;
     private final int logonNumber;
+    private final long logonSentNs;
     private final LongPredicate isLeftToShards;
 
     /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new sequence. */
@@ -83,7 +84,9 @@ final class PriorConnections {
      * @param earlier oldest first
      * @param isLeftToShards picks the connections whose loss only the shards can judge, as another copy may have stood in for them
      */
-    PriorConnections(List<Earlier> earlier, int logonNumber, boolean reset, LongPredicate isLeftToShards) {
+    PriorConnections(
+            List<Earlier> earlier, int logonNumber, long logonSentNs, boolean reset, LongPredicate isLeftToShards) {
+        this.logonSentNs = logonSentNs;
         this.isLeftToShards = isLeftToShards;
         this.earlier = earlier;
         this.logonNumber = reset ? 1 : logonNumber;
@@ -131,10 +134,23 @@ final class PriorConnections {
 
     /** Where the sequence goes on from. One that the Logon ends is given too, so that its loss can be described. */
     Bookmark start() {
+        if (basis != null && leftOneOpen(basis)) {
+            return basis.bookmark.withNoLogout();
+        }
         return Optional.ofNullable(basis)
                 .or(() -> openAndOurs().stream().reduce((_, later) -> later))
                 .map(Earlier::bookmark)
                 .orElse(Bookmark.NEW);
+    }
+
+    /** Whether it went on from a dropped connection's last report with no proof. Its own end does not settle what that one lost. */
+    private boolean leftOneOpen(Earlier one) {
+        return earlier.stream()
+                .anyMatch(other -> other.isOpen()
+                        && !other.isOpening()
+                        && other.bookmark.next() <= one.logonNumber
+                        && other.bookmark.landmark().equals(one.bookmark.landmark())
+                        && !one.continues.contains(other.connection));
     }
 
     /**
@@ -219,8 +235,7 @@ final class PriorConnections {
      * and the basis did not. If that report comes again, the connection was of this sequence.
      */
     OptionalInt nextToCheck() {
-        return Stream.concat(earlier.stream(), late.stream())
-                .filter(each ->
+        return known().filter(each ->
                         each.isOpen() && !continued.contains(each.connection) && each.bookmark.next() <= logonNumber)
                 .map(each -> each.bookmark.landmark())
                 .filter(last -> last.isKnown() && !checked.contains(last.number()))
@@ -230,8 +245,7 @@ final class PriorConnections {
 
     /** The counterparty has answered for these numbers, or will not. {@code to} is exclusive. */
     void onChecked(int first, int to) {
-        Stream.concat(earlier.stream(), late.stream())
-                .map(each -> each.bookmark.landmark().number())
+        known().map(each -> each.bookmark.landmark().number())
                 .filter(number -> first <= number && number < to)
                 .forEach(checked::add);
     }
@@ -283,17 +297,26 @@ final class PriorConnections {
     }
 
     /**
-     * Whether it is open with no report to prove its sequence by, and a later Logon had a number that it had already reached.
-     * The shards may list connections out of order, so {@link Handshake#logonSentNs} says which is later.
+     * Whether it is open with no report to prove its sequence by, and the numbers have gone back since its Logon. The shards may
+     * list connections out of order, so {@link Handshake#logonSentNs} says which is later.
      */
     private boolean isSuperseded(Earlier one) {
         return (one.isOpen() || one.isOpening())
                 && !one.bookmark.landmark().isKnown()
                 && one.logonSentNs != 0
-                && Stream.concat(earlier.stream(), late.stream())
-                        .anyMatch(other -> other.logonSentNs > one.logonSentNs
-                                && other.logonNumber != 0
-                                && other.logonNumber < Math.max(one.logonNumber + 1, one.bookmark.next()));
+                && known().anyMatch(since -> since.logonSentNs >= one.logonSentNs && isFollowedByUsedNumber(since));
+    }
+
+    /** Whether a later Logon, which may be this connection's, had a number that it had already reached. */
+    private boolean isFollowedByUsedNumber(Earlier one) {
+        int unused = Math.max(one.logonNumber + 1, one.bookmark.next());
+        return (logonSentNs > one.logonSentNs && logonNumber < unused)
+                || known().anyMatch(other ->
+                        other.logonSentNs > one.logonSentNs && other.logonNumber != 0 && other.logonNumber < unused);
+    }
+
+    private Stream<Earlier> known() {
+        return Stream.concat(earlier.stream(), late.stream());
     }
 
     private void addContinued(Earlier one) {

@@ -162,6 +162,20 @@ class AnyVenueTest {
         play(810726, Conduct.RECKLESS);
     }
 
+    @Test
+    void aResetIsALossThoughAnOlderConnectionHadNotReachedItsNumber() {
+        play(2002809, Conduct.RECKLESS);
+    }
+
+    /** A copy reconnects twice with no proof; a copy that had a break logs out and on again within one lease. */
+    @ParameterizedTest
+    @CsvSource({"2002341, RECKLESS", "2002347, UNRULY"})
+    void aReportThatBothCopiesLostIsALoss(long seed, Conduct conduct) {
+        try (VenueRun run = new VenueRun(seed, conduct, ModelTrades::new, 2)) {
+            assertThat(run.play()).isZero();
+        }
+    }
+
     /** The run checks its own figures and flags. */
     private static void play(long seed, Conduct conduct) {
         try (VenueRun run = new VenueRun(seed, conduct)) {

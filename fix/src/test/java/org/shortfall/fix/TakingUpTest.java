@@ -38,12 +38,12 @@ class TakingUpTest {
     void aSequenceThatIsProvedToBeOneCopysIsNoLossOfTheOthers() {
         Earlier own = new Earlier(1, true, false, new Bookmark(15, 15, new Landmark(14, 7), true), List.of());
         Earlier other = new Earlier(2, true, false, new Bookmark(55, 55, new Landmark(54, 8), false), List.of());
-        PriorConnections proved = new PriorConnections(List.of(own, other), 60, false, _ -> false);
+        PriorConnections proved = new PriorConnections(List.of(own, other), 60, 0, false, _ -> false);
         proved.onResent(new Landmark(14, 7));
         assertThat(proved.takeLoss()).isFalse();
         assertThat(proved.continued()).containsExactly(1L);
 
-        PriorConnections renumbered = new PriorConnections(List.of(own, other), 60, false, _ -> false);
+        PriorConnections renumbered = new PriorConnections(List.of(own, other), 60, 0, false, _ -> false);
         renumbered.onResent(new Landmark(14, 9));
         assertThat(renumbered.takeLoss()).isTrue();
     }
@@ -56,6 +56,7 @@ class TakingUpTest {
                         new Earlier(1, false, false, noReport, List.of(), 1, 0),
                         new Earlier(2, true, false, noReport, List.of(), 1, 0)),
                 5,
+                0,
                 false,
                 _ -> false);
         next.onSameSequence();
@@ -115,7 +116,7 @@ class TakingUpTest {
     void aDialledNewSequenceThatGoesOnAfterACutIsNoLoss() {
         Earlier yesterdays = new Earlier(1, true, true, new Bookmark(5, 5, new Landmark(3, 7), true), List.of());
         Earlier cut = new Earlier(2, true, false, Bookmark.UNKNOWN, List.of());
-        PriorConnections next = new PriorConnections(List.of(yesterdays, cut), 9, false, _ -> false);
+        PriorConnections next = new PriorConnections(List.of(yesterdays, cut), 9, 0, false, _ -> false);
         next.onResent(new Landmark(3, 8));
         next.onNewSequence();
         assertThat(next.takeLoss()).isFalse();

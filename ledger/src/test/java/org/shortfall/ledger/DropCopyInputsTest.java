@@ -1,15 +1,14 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Input;
-import java.util.stream.IntStream;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Account;
@@ -19,6 +18,7 @@ import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;

@@ -1,8 +1,5 @@
 package org.shortfall.ledger.doubts;
 
-import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.effects.BookEffect;
-import org.shortfall.margin.engine.SharedDoubts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -10,10 +7,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.engine.SharedDoubts;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.ByteReader;
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.effects;
 
-import org.shortfall.margin.engine.SharedDoubts;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.margin.accounts.TakenBreak;
 import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.engine.SharedDoubts;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;

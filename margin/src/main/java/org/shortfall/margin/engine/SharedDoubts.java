@@ -30,7 +30,9 @@ public final class SharedDoubts {
     }
 
     List<Reason> of(int account) {
-        return inAll.get(account) ? allReasons : reasonsOf(doubts.stream().filter(doubt -> doubt.accounts.get(account)));
+        return inAll.get(account)
+                ? allReasons
+                : reasonsOf(doubts.stream().filter(doubt -> doubt.accounts.get(account)));
     }
 
     /** The accounts whose reasons may differ between the two. */

@@ -30,7 +30,9 @@ final class Coverage {
         if (session.hasWholeConnection()) {
             if (state != State.RUNNING) {
                 // Copies never log on at quite the same moment, and a counterparty queues reports until its Logon.
-                sinceNs = state == State.LOGGED_OUT ? nowNs - LEASE_NS : nowNs;
+                // That allowance must not reach back over a break that came before the last Logout.
+                long queuedSinceNs = Math.max(nowNs - LEASE_NS, sinceNs == UNDATED ? NEVER : sinceNs);
+                sinceNs = state == State.LOGGED_OUT ? Math.min(queuedSinceNs, nowNs) : nowNs;
             }
             state = State.RUNNING;
         } else if (state == State.RUNNING) {
