@@ -1,7 +1,7 @@
 # Nine voters for a shard
 
 With three members, one dead metro machine moves every commit to the far link, and a dark site followed by a crash stops the shard. Nine voters, a replica and two journal-only witnesses at each site, avoid both.
-They are not offered yet. `Quorum` and the model are in the product, and the rest is [a patch](#the-state-of-the-work).
+They are not offered yet. `Quorum` and the model are in the product, and so are the rules.
 
 ## The two designs
 
@@ -128,7 +128,7 @@ needs the boot lists and a site pair too, on top of membership change. Its safet
 
 ## The state of the work
 
-`prototypes/nine-voters.patch` runs nine voters in the `consensus` module and its `SimCluster`. Apply it with `git apply -3`. It passes the linter, and the three-member tests pass with only their rigs changed. No node or real process has run it.
+The `consensus` module runs nine voters. No real process has run them yet.
 
 | Part | Where |
 |---|---|

@@ -44,12 +44,18 @@ record Candidate(int id, int priority, PreVote preVote) {
     static Optional<Candidate> loneClaimant(List<Candidate> electorate) {
         return electorate.stream()
                 .filter(claimant -> claimant.preVote.trust() != Trust.VERIFIED)
-                .filter(claimant ->
-                        electorate.stream().allMatch(other -> other.equals(claimant) || other.era() < claimant.era()))
                 .filter(claimant -> electorate.stream()
-                        .anyMatch(other ->
-                                !other.equals(claimant) && other.era() != 0 && other.preVote.trust() != Trust.DAMAGED))
+                        .allMatch(other -> other.isAsSuspectAs(claimant) || other.era() < claimant.era()))
+                .filter(claimant -> electorate.stream()
+                        .anyMatch(other -> !other.isAsSuspectAs(claimant)
+                                && other.era() != 0
+                                && other.preVote.trust() != Trust.DAMAGED))
                 .findAny();
+    }
+
+    /** All of one site's disks may be from the same lost history. */
+    private boolean isAsSuspectAs(Candidate claimant) {
+        return Quorum.siteOf(id) == Quorum.siteOf(claimant.id) && preVote.trust() != Trust.VERIFIED;
     }
 
     private long era() {

@@ -44,6 +44,12 @@ final class Download {
         this.snapshot = snapshot;
         this.chunkBytes = voter.settings().batchBytes();
         this.arrivedAt = clock.now();
+        if (Quorum.isWitness(voter.self())) {
+            // A witness stores only where its log begins.
+            requestedBytes = snapshot.sizeBytes();
+            receivedBytes = requestedBytes;
+            writtenBytes = requestedBytes;
+        }
     }
 
     Snapshot snapshot() {

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Claim;
 import org.shortfall.consensus.Message.PreVote;
 import org.shortfall.consensus.Message.Vote;
+import org.shortfall.consensus.Message.VoteScope;
 
 /**
  * Finds a leader in one round trip. A voter without a leader sends pre-votes, which disturbs nobody. A voter that has
@@ -23,9 +25,16 @@ import org.shortfall.consensus.Message.Vote;
 final class Election {
     private static final int MAX_DOUBLINGS = 4;
 
+    /** Among nine, a voter that chose from the first five pre-votes could split the vote. It waits this long for the rest. */
+    private static final long STRAGGLERS_NS = 3 * HEARTBEAT_NS;
+
+    /** A running peer greets more often than this. */
+    private static final long GREETED_WITHIN_NS = 55 * AwakeClock.MS;
+
     private record Heard(PreVote preVote, long at) {}
 
     private final Voter voter;
+    private final SiteVoting sites;
     private final Standing standing;
     private final Partnership partnership;
     private final AwakeClock clock;
@@ -37,11 +46,16 @@ final class Election {
     private int failedBallots;
     private int claimant = Sequencer.NOBODY;
     private long spokeAt = AwakeClock.NEVER;
+    private long hadNoChoiceAt;
 
     /** This node's vote, repeated until the winner is heard from or time runs out. For a later term it is a pledge. */
     private static final class Ballot {
         final Link candidate;
         final long term;
+
+        @Nullable
+        Claim claim;
+
         long firstSentAt = AwakeClock.NEVER;
 
         Ballot(Link candidate, long term) {
@@ -50,7 +64,8 @@ final class Election {
         }
     }
 
-    Election(Voter voter, LongConsumer enterTerm) {
+    Election(Voter voter, SiteVoting sites, LongConsumer enterTerm) {
+        this.sites = sites;
         this.voter = voter;
         this.standing = voter.standing();
         this.partnership = voter.partnership();
@@ -114,6 +129,7 @@ final class Election {
             return;
         }
         ballot = null;
+        hadNoChoiceAt = clock.now();
         failedBallots = 0;
         spokeAt = AwakeClock.NEVER;
     }
@@ -168,6 +184,8 @@ final class Election {
         }
         standing.spendThrough(term);
         ballot = new Ballot(voter.link(candidate), term);
+        Heard heard = preVotes.get(candidate);
+        ballot.claim = heard == null ? null : heard.preVote().claim();
         spokeAt = AwakeClock.NEVER;
         repeat(ballot);
     }
@@ -199,6 +217,9 @@ final class Election {
     private boolean hasWinningVotes() {
         if (votes.isEmpty() || !standing.floorKnown() || standing.firstFreeTerm() > standing.term()) {
             return false;
+        }
+        if (voter.quorum().hasWitnesses()) {
+            return sites.wins(votes);
         }
         LogEnd own = voter.log().end();
         Map<Integer, Trust> supporters = new TreeMap<>(Map.of(voter.self(), standing.trust()));
@@ -239,7 +260,13 @@ final class Election {
             failedBallots = Math.min(failedBallots + 1, MAX_DOUBLINGS);
             abandonBallot();
         } else if (takeTurnToSpeak()) {
-            cast.candidate.send(new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust()), cast.term);
+            VoteScope scope = cast.claim == null ? null : sites.scopeFor(cast.claim);
+            cast.candidate.send(
+                    new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust(), scope), cast.term);
+            if (voter.quorum().hasWitnesses()) {
+                // The voters that have yet to choose need this one in their count of who has lost the leader.
+                voter.links().forEach(link -> link.send(ownPreVote(link.audible(), cast.term)));
+            }
         }
     }
 
@@ -267,18 +294,17 @@ final class Election {
                 candidates.add(candidate(peer, heard.preVote()));
             }
         });
+        if (voter.quorum().hasWitnesses()) {
+            voteAmongNine(self, candidates, asPledge);
+            return;
+        }
         List<Candidate> electorate = Candidate.electorate(candidates, voter.quorum());
         Comparator<Candidate> rank = Candidate.RANK;
         if (electorate.isEmpty()) {
             electorate = vouchedPair(self, candidates);
             rank = Candidate.VOUCHER_FIRST;
         }
-        claimant = Candidate.loneClaimant(electorate).map(Candidate::id).orElse(Sequencer.NOBODY);
-        if (claimant != Sequencer.NOBODY) {
-            // If it is the one bad disk, the others have every committed entry.
-            if (claimant == self.id() && standing.trust() == Trust.DAMAGED) {
-                voter.giveUpHistory();
-            }
+        if (waitsForClaimant(electorate)) {
             return;
         }
         Candidate best = electorate.stream().max(rank).orElse(self);
@@ -295,6 +321,38 @@ final class Election {
         }
     }
 
+    private boolean waitsForClaimant(List<Candidate> electorate) {
+        claimant = Candidate.loneClaimant(electorate).map(Candidate::id).orElse(Sequencer.NOBODY);
+        // If it is the one bad disk, the others have every committed entry.
+        if (claimant == voter.self() && standing.trust() == Trust.DAMAGED) {
+            voter.giveUpHistory();
+        }
+        return claimant != Sequencer.NOBODY;
+    }
+
+    private void voteAmongNine(Candidate self, List<Candidate> candidates, boolean asPledge) {
+        List<Candidate> electorate = sites.electorate(candidates);
+        Candidate best = sites.bestOf(electorate).orElse(self);
+        if (waitsForClaimant(electorate)
+                || best.id() == self.id()
+                || !self.preVote().standing()) {
+            hadNoChoiceAt = clock.now();
+            return;
+        }
+        boolean hasHeardAll = voter.links().stream()
+                .allMatch(link -> link.silentNs() >= GREETED_WITHIN_NS
+                        || candidates.stream().anyMatch(each -> each.id() == link.peer()));
+        if (hasHeardAll || clock.since(hadNoChoiceAt) >= STRAGGLERS_NS) {
+            voteFor(
+                    best.id(),
+                    candidates.stream()
+                            .mapToLong(each -> each.preVote().forTerm())
+                            .max()
+                            .orElseThrow(),
+                    asPledge);
+        }
+    }
+
     private List<Candidate> vouchedPair(Candidate self, List<Candidate> candidates) {
         for (Candidate other : candidates) {
             if (other.id() != self.id()
@@ -306,6 +364,10 @@ final class Election {
     }
 
     private PreVote ownPreVote(boolean worksWithRecipient) {
+        return ownPreVote(worksWithRecipient, standing.firstFreeTerm());
+    }
+
+    private PreVote ownPreVote(boolean worksWithRecipient, long forTerm) {
         boolean able = worksWithRecipient
                 && standing.floorKnown()
                 && !voter.disk().stalled()
@@ -313,7 +375,12 @@ final class Election {
                 && !standing.isUntraced()
                 && !awaitsFounding();
         return new PreVote(
-                standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
+                forTerm,
+                voter.log().end(),
+                standing.trust(),
+                able,
+                standing.willingToLead(),
+                voter.quorum().hasWitnesses() ? sites.claim() : null);
     }
 
     private Candidate candidate(int id, PreVote preVote) {

@@ -5,6 +5,8 @@ import static org.shortfall.consensus.Invariant.check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The entries in memory, which follow a base that a snapshot covers, and how far they are committed. */
@@ -18,6 +20,9 @@ final class EntryLog {
     /** Saves copying an entry back out for the followers and the state machine, which want it at once. */
     private final @Nullable Entry[] recent = new Entry[RECENT_ENTRIES];
 
+    /** By the index of the entry that set each. The first is in effect at the base. */
+    private final TreeMap<Long, SiteMode> modes = new TreeMap<>();
+
     private long[] terms = new long[16];
     private long[] endOffsets = new long[16];
     private LogEnd base;
@@ -26,18 +31,27 @@ final class EntryLog {
     private long commitIndex;
     private long handedOutIndex;
 
+    /** The payloads up to this entry are only on the disk. */
+    private long evictedIndex;
+
     EntryLog(StartState start, Settings settings) {
-        payloads = new PayloadStore(
-                settings.batchBytes(), Math.min(settings.maxLogBytes() / 2, settings.maxRetainedBytes()));
-        base = new LogEnd(start.snapshot().term(), start.snapshot().index());
-        lastIndex = base.index();
-        handedOutIndex = base.index();
+        this(start.snapshot(), settings);
         // Each is let go as it is copied, or a long journal would be in the heap twice.
         while (!start.committed().isEmpty()) {
             append(start.committed().remove());
         }
         commitIndex = lastIndex;
         start.fold().uncommitted().forEach(this::append);
+    }
+
+    EntryLog(Snapshot snapshot, Settings settings) {
+        payloads = new PayloadStore(
+                settings.batchBytes(), Math.min(settings.maxLogBytes() / 2, settings.maxRetainedBytes()));
+        base = new LogEnd(snapshot.term(), snapshot.index());
+        modes.put(snapshot.mode().index(), snapshot.mode());
+        lastIndex = base.index();
+        handedOutIndex = base.index();
+        commitIndex = base.index();
     }
 
     long baseIndex() {
@@ -68,6 +82,14 @@ final class EntryLog {
         return index == base.index() ? base.term() : terms[slot(index)];
     }
 
+    SiteMode mode() {
+        return modeAt(lastIndex);
+    }
+
+    SiteMode modeAt(long index) {
+        return Objects.requireNonNull(modes.floorEntry(index)).getValue();
+    }
+
     boolean holds(long index, long term) {
         return index >= base.index() && index <= lastIndex && termAt(index) == term;
     }
@@ -85,13 +107,40 @@ final class EntryLog {
     /** Consecutive entries in that range: the first, and as many more as fit. */
     List<Entry> batch(long after, long through, long maxBytes) {
         List<Entry> batch = new ArrayList<>();
-        for (long index = after + 1; index <= through; index++) {
-            if (!batch.isEmpty() && bytesBetween(after, index) > maxBytes) {
-                break;
-            }
+        for (long index = after + 1, end = batchEnd(after, through, maxBytes); index <= end; index++) {
             batch.add(entry(index));
         }
         return batch;
+    }
+
+    /** The last index of that {@link #batch}. */
+    long batchEnd(long after, long through, long maxBytes) {
+        long end = Math.min(after + 1, through);
+        while (end < through && bytesBetween(after, end + 1) <= maxBytes) {
+            end++;
+        }
+        return end;
+    }
+
+    long evictedIndex() {
+        return evictedIndex;
+    }
+
+    /** For a witness, which has no state machine to give entries to. */
+    void skipCommitted() {
+        while (handedOutIndex < commitIndex) {
+            recent[place(++handedOutIndex, RECENT_ENTRIES)] = null;
+        }
+    }
+
+    /** For a witness, whose log grows for as long as two replicas are down: lets go of all but the latest payloads that are committed and durable. */
+    void evictPayloads(long durableIndex, long keptBytes) {
+        long through = Math.min(durableIndex, handedOutIndex);
+        evictedIndex = Math.max(evictedIndex, base.index());
+        while (bytesBetween(evictedIndex, through) > keptBytes) {
+            evictedIndex++;
+        }
+        payloads.dropBefore(endOffset(evictedIndex));
     }
 
     /** Adds an entry, in place of any at or after its index. */
@@ -99,6 +148,12 @@ final class EntryLog {
         check(entry.index() > commitIndex, "a committed entry would be overwritten");
         check(entry.index() <= lastIndex + 1, "the log would have a gap");
         lastIndex = entry.index() - 1;
+        while (modes.lastKey() > lastIndex) {
+            modes.pollLastEntry();
+        }
+        if (entry.newMode() != null) {
+            modes.put(entry.index(), entry.newMode());
+        }
         if (lastIndex - base.index() == terms.length) {
             terms = grown(terms);
             endOffsets = grown(endOffsets);
@@ -133,6 +188,9 @@ final class EntryLog {
         check(base.index() < handedOutIndex, "an entry would be dropped before it is applied");
         baseOffset = endOffset(base.index() + 1);
         base = endAt(base.index() + 1);
+        if (modes.containsKey(base.index())) {
+            modes.pollFirstEntry();
+        }
         payloads.dropBefore(baseOffset);
     }
 
@@ -148,6 +206,8 @@ final class EntryLog {
         baseOffset = endOffset(lastIndex);
         payloads.dropBefore(baseOffset);
         base = new LogEnd(snapshot.term(), snapshot.index());
+        modes.clear();
+        modes.put(snapshot.mode().index(), snapshot.mode());
         lastIndex = snapshot.index();
         skipTo(snapshot);
     }
@@ -161,7 +221,7 @@ final class EntryLog {
         Entry kept = recent[place(index, RECENT_ENTRIES)];
         return kept != null && kept.index() == index
                 ? kept
-                : new Entry(index, term, payloads.read(endOffset(index - 1), endOffset(index)));
+                : new Entry(index, term, payloads.read(endOffset(index - 1), endOffset(index)), modes.get(index));
     }
 
     private int slot(long index) {

@@ -3,10 +3,13 @@ package org.shortfall.consensus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Chunk;
 import org.shortfall.consensus.Message.ChunkRequest;
+import org.shortfall.consensus.Message.Claim;
 import org.shortfall.consensus.Message.Heartbeat;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.HistoryQuery;
@@ -19,6 +22,7 @@ import org.shortfall.consensus.Message.SnapshotOffer;
 import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Stage;
 import org.shortfall.consensus.Message.Vote;
+import org.shortfall.consensus.Message.VoteScope;
 
 /**
  * A message as it is on the wire. The first byte holds the format's version and the message's kind.
@@ -32,25 +36,34 @@ record Envelope(long linkId, long term, Message message) {
         WireWriter out = switch (message) {
             case Hello m -> writeHello(m);
             case PreVote m ->
-                head(1).numbers(m.forTerm(), m.logEnd().term(), m.logEnd().index())
-                        .choice(m.trust())
-                        .flag(m.standing())
-                        .flag(m.willing());
+                writeClaim(
+                        head(1).numbers(
+                                        m.forTerm(),
+                                        m.logEnd().term(),
+                                        m.logEnd().index())
+                                .choice(m.trust())
+                                .flag(m.standing())
+                                .flag(m.willing()),
+                        m.claim());
             case Vote m ->
-                head(2).numbers(m.logEnd().term(), m.logEnd().index(), m.commitIndex())
-                        .choice(m.trust());
+                writeScope(
+                        head(2).numbers(m.logEnd().term(), m.logEnd().index(), m.commitIndex())
+                                .choice(m.trust()),
+                        m.scope());
             case Append m -> writeAppend(head(3), m);
             case Notice m -> head(4).numbers(m.commitIndex(), m.durableIndex());
             case Heartbeat m ->
                 head(5).numbers(m.notice().commitIndex(), m.notice().durableIndex())
                         .numbers(m.barrierIndex(), m.stamp(), m.echoedStamp(), m.readIndex());
             case SnapshotOffer(Snapshot snapshot, long baseIndex) ->
-                head(6).numbers(
-                                snapshot.index(),
-                                snapshot.term(),
-                                snapshot.position(),
-                                snapshot.sizeBytes(),
-                                baseIndex);
+                writeMode(
+                        head(6).numbers(
+                                        snapshot.index(),
+                                        snapshot.term(),
+                                        snapshot.position(),
+                                        snapshot.sizeBytes(),
+                                        baseIndex),
+                        snapshot.mode());
             case Ack m ->
                 head(7).numbers(m.stamp(), m.echoedStamp(), m.matchIndex(), m.durableIndex(), m.gapEnd(), m.pass())
                         .choice(m.stage())
@@ -60,6 +73,7 @@ record Envelope(long linkId, long term, Message message) {
             case HistoryQuery(LogEnd committed) -> head(11).numbers(committed.term(), committed.index());
             case HistoryReply m -> head(12).flag(m.shared());
             case NewEra _ -> head(13);
+            case SiteMessage m -> m.writeTo(head(15));
             case Chunk m -> head(9).numbers(m.snapshotIndex(), m.offset()).bytes(m.bytes());
         };
         return out.parts();
@@ -85,14 +99,27 @@ record Envelope(long linkId, long term, Message message) {
                 .choice(hello.trust())
                 .flag(hello.able());
         writePairState(out, hello.pairState());
-        return provenance == null
-                ? out
-                : provenance
-                        .fences()
-                        .writeTo(out)
-                        .numbers(provenance.logEra())
-                        .flag(provenance.settled())
-                        .flag(provenance.synced());
+        if (provenance == null) {
+            return out;
+        }
+        Fences fences = provenance.fences();
+        fences.writeTo(out)
+                .numbers(provenance.logEra())
+                .flag(provenance.settled())
+                .flag(provenance.synced());
+        return writeMode(fences.writeWitnessesTo(out), provenance.mode());
+    }
+
+    private static Provenance readProvenance(WireReader in) {
+        Fences fences = Fences.read(in);
+        long logEra = in.number();
+        boolean settled = in.flag();
+        boolean synced = in.flag();
+        return new Provenance(fences.withWitnessesFrom(in), logEra, settled, synced, readMode(in));
+    }
+
+    private static SiteMode readMode(WireReader in) {
+        return in.hasMore() ? SiteMode.read(in) : SiteMode.INITIAL;
     }
 
     private static WireWriter writePairState(WireWriter out, PairState pairState) {
@@ -107,9 +134,29 @@ record Envelope(long linkId, long term, Message message) {
                 .flag(pairState.missesThird());
     }
 
-    private static WireWriter writeAppend(WireWriter out, Append append) {
+    private static WireWriter writeClaim(WireWriter out, @Nullable Claim claim) {
+        return claim == null ? out : claim.mode().writeTo(out).flag(claim.isOverridden());
+    }
+
+    private static WireWriter writeScope(WireWriter out, @Nullable VoteScope scope) {
+        if (scope != null) {
+            scope.boots().forEach(writeClaim(out, scope.claim())::id);
+            scope.fences().forEach(out::numbers);
+        }
+        return out;
+    }
+
+    private static WireWriter writeMode(WireWriter out, SiteMode mode) {
+        return mode.equals(SiteMode.INITIAL) ? out : mode.writeTo(out);
+    }
+
+    static WireWriter writeAppend(WireWriter out, Append append) {
         out.numbers(append.previous().term(), append.previous().index(), append.commitIndex(), append.pass());
         for (Entry entry : append.entries()) {
+            if (entry.newMode() != null) {
+                // No entry has term 0, so that marks a mode.
+                entry.newMode().writeTo(out.numbers(0));
+            }
             out.numbers(entry.term()).bytes(entry.payload());
         }
         return out;
@@ -126,13 +173,21 @@ record Envelope(long linkId, long term, Message message) {
                         in.choice(Trust.values()),
                         in.flag(),
                         readPairState(in),
-                        kind == 0 ? null : new Provenance(Fences.read(in), in.number(), in.flag(), in.flag()));
-            case 1 -> new PreVote(in.number(), readLogEnd(in), in.choice(Trust.values()), in.flag(), in.flag());
-            case 2 -> new Vote(readLogEnd(in), in.number(), in.choice(Trust.values()));
+                        kind == 0 ? null : readProvenance(in));
+            case 1 ->
+                new PreVote(
+                        in.number(),
+                        readLogEnd(in),
+                        in.choice(Trust.values()),
+                        in.flag(),
+                        in.flag(),
+                        in.hasMore() ? readClaim(in) : null);
+            case 2 ->
+                new Vote(readLogEnd(in), in.number(), in.choice(Trust.values()), in.hasMore() ? readScope(in) : null);
             case 3 -> readAppend(in);
             case 4 -> readNotice(in);
             case 5 -> new Heartbeat(readNotice(in), in.number(), in.number(), in.number(), in.number());
-            case 6 -> new SnapshotOffer(new Snapshot(in.number(), in.number(), in.number(), in.number()), in.number());
+            case 6 -> readOffer(in);
             case 7 ->
                 new Ack(
                         in.number(),
@@ -149,6 +204,7 @@ record Envelope(long linkId, long term, Message message) {
             case 11 -> new HistoryQuery(readLogEnd(in));
             case 12 -> new HistoryReply(in.flag());
             case 13 -> new NewEra();
+            case 15 -> SiteMessage.read(in);
             default -> throw in.malformed("unknown kind " + kind);
         };
     }
@@ -166,13 +222,36 @@ record Envelope(long linkId, long term, Message message) {
         return new Notice(in.number(), in.number());
     }
 
-    private static Append readAppend(WireReader in) {
+    private static Claim readClaim(WireReader in) {
+        return new Claim(SiteMode.read(in), in.flag());
+    }
+
+    private static VoteScope readScope(WireReader in) {
+        return new VoteScope(
+                readClaim(in),
+                Stream.generate(in::id).limit(Quorum.NINE).toList(),
+                Stream.generate(in::number).limit(Quorum.NINE).toList());
+    }
+
+    private static SnapshotOffer readOffer(WireReader in) {
+        long index = in.number();
+        long term = in.number();
+        long position = in.number();
+        long sizeBytes = in.number();
+        long baseIndex = in.number();
+        return new SnapshotOffer(new Snapshot(index, term, position, sizeBytes, readMode(in)), baseIndex);
+    }
+
+    static Append readAppend(WireReader in) {
         LogEnd previous = readLogEnd(in);
         long commitIndex = in.number();
         long pass = in.number();
         List<Entry> entries = new ArrayList<>();
         while (in.hasMore()) {
-            entries.add(new Entry(previous.index() + entries.size() + 1, in.number(), in.bytes()));
+            long termOrMark = in.number();
+            SiteMode mode = termOrMark == 0 ? SiteMode.read(in) : null;
+            long term = mode == null ? termOrMark : in.number();
+            entries.add(new Entry(previous.index() + entries.size() + 1, term, in.bytes(), mode));
         }
         return new Append(previous, commitIndex, pass, entries);
     }

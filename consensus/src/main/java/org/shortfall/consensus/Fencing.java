@@ -12,9 +12,9 @@ import org.shortfall.consensus.Message.Provenance;
  * Turns away a process that has been replaced, and a disk from another history.
  *
  * <p>A machine that hung may wake up after it was replaced. Its process is still verified, but lacks what its successor has saved. So a voter
- * gives each new boot of a peer a number above any that it knows for that member, stores it, and refuses lower ones from then on. The
- * boot takes the highest number that it is given. It is <i>settled</i> once both peers, or one that vouches for it, have confirmed that
- * number, and only then does it vote or take entries. A settled boot is never given a number afresh, so a replaced one stays behind.
+ * gives each new boot of a peer a number above any that it knows for that member, and stores it. The boot takes the highest number that it
+ * is given. It is <i>settled</i> once enough peers have confirmed that number, and only then does it vote or take entries. A settled boot is
+ * never given a number afresh, so a replaced one stays behind, and is refused. The subclasses say how many peers are enough.
  *
  * <p>The old machine may also start its node again. That is a new boot, which displaces the replacement. But its disk lacks the number that
  * the peers know the replacement to have synced, so it counts as damaged until it has caught up.
@@ -22,32 +22,27 @@ import org.shortfall.consensus.Message.Provenance;
  * <p>Release 0.5.0 can read neither these greetings nor these records. Fencing therefore begins when the host says that every member has
  * it, or when a peer has begun. A boot that is settled by then is given its first number by the peers that have already met it.
  */
-final class Fencing {
-    /** The dark member may have numbered boots that died before they met the voucher. This step passes all of those. */
-    private static final long VOUCHED_STEP = 1L << 16;
-
-    /** The same for a boot that was settled by an operator or a parent shard, and may have missed a voucher's steps too. */
+abstract sealed class Fencing permits FencingOfThree, FencingOfNine {
+    /** A boot that was settled by an operator or a parent shard has not heard what its peers gave out. This step passes all of that. */
     private static final long ATTESTED_STEP = 1L << 32;
 
-    private final int self;
-    private final long ownBoot;
-    private final Standing standing;
-    private final DiskLog disk;
-    private final EntryLog log;
-    private final RecoveryIds recoveries = new RecoveryIds();
-    private final Incarnation[] latest = new Incarnation[Settings.VOTERS];
+    final int self;
+    final long ownBoot;
+    final Standing standing;
+    final EntryLog log;
+    final Incarnation[] latest;
 
     /** See {@link Fences#syncedNumbers}. */
-    private final long[] syncedNumbers = new long[Settings.VOTERS];
+    final long[] syncedNumbers;
+
+    /** By peer, the incarnation of this member that its last greeting confirmed. */
+    final Incarnation[] confirmed;
+
+    private final DiskLog disk;
+    private final RecoveryIds recoveries = new RecoveryIds();
 
     /** The number that this boot found on its disk for its own member. */
     private final long numberAtStart;
-
-    /** By peer, the incarnation of this member that its last greeting confirmed. */
-    private final Incarnation[] confirmed = new Incarnation[Settings.VOTERS];
-
-    /** The members whose entry in {@link #latest} rests on a disk alone, which may be from a history that was lost. */
-    private final BitSet fromDisk = new BitSet();
 
     private final BitSet ofOtherHistory = new BitSet();
     private boolean isOn;
@@ -57,8 +52,18 @@ final class Fencing {
     private long lastWrite;
     private long stepWrite;
 
-    Fencing(int self, long ownBoot, Standing standing, DiskLog disk, EntryLog log, @Nullable Fences stored) {
+    Fencing(
+            int self,
+            int voters,
+            long ownBoot,
+            Standing standing,
+            DiskLog disk,
+            EntryLog log,
+            @Nullable Fences stored) {
         this.self = self;
+        latest = new Incarnation[voters];
+        syncedNumbers = new long[voters];
+        confirmed = new Incarnation[voters];
         this.ownBoot = ownBoot;
         this.standing = standing;
         this.disk = disk;
@@ -72,9 +77,20 @@ final class Fencing {
             isOn = true;
             Arrays.setAll(syncedNumbers, stored.syncedNumbers()::get);
             recoveries.restore(stored.recoveries());
-            fromDisk.set(0, Settings.VOTERS);
         }
     }
+
+    /** Whether this boot's number is final. */
+    abstract boolean isSettled();
+
+    /** Takes the numbers in any greeting from this history, and returns whether its sender may be the peer's current boot. */
+    abstract boolean screenNumbers(int peer, Hello hello, Provenance said);
+
+    /** Takes the numbers in a greeting that the link has admitted. */
+    abstract void learnNumbers(int peer, Hello hello, Provenance said);
+
+    /** Whether a later boot of the peer is known. */
+    abstract boolean isOutranked(int peer, long boot);
 
     boolean isOn() {
         return isOn;
@@ -90,7 +106,7 @@ final class Fencing {
     /** What to say in a greeting, or null while fencing is off. */
     @Nullable
     Provenance provenance() {
-        return isOn ? new Provenance(fences(), logEra(), isSettled(), disk.isDurable(lastWrite)) : null;
+        return isOn ? new Provenance(fences(), logEra(), isSettled(), isSynced(), log.mode()) : null;
     }
 
     /** A boot that takes a step by itself syncs it before it tells anyone, so that its next boot starts from there. */
@@ -113,21 +129,7 @@ final class Fencing {
         }
         turnOn();
         ofOtherHistory.set(peer, recoveries.contradict(said.fences().recoveries(), Math.min(logEra(), said.logEra())));
-        if (ofOtherHistory.get(peer)) {
-            return false;
-        }
-        if (said.settled() && said.logEra() == logEra()) {
-            // A dead boot's delayed greeting may have a number that no disk kept, and that was given out again.
-            Incarnation own = said.latest(self);
-            isReplaced |= isSettled()
-                    && own.boot() != ownBoot
-                    && own.number() > latest[self].number()
-                    && !latest[peer].isAfter(said.latest(peer));
-        } else if (said.settled() && hello.trust() != Trust.DAMAGED && (!isSettled() || said.logEra() > logEra())) {
-            // A recovery may have lost the numbers that this voter knows, and given out lower ones since.
-            forgetNumbers(isSettled() ? peer : Sequencer.NOBODY);
-        }
-        return !said.settled() || latest[peer].boot() == hello.boot() || !latest[peer].isAfter(said.latest(peer));
+        return !ofOtherHistory.get(peer) && screenNumbers(peer, hello, said);
     }
 
     /** Takes a greeting from the peer's current boot, and gives that boot a number if it needs one. */
@@ -160,15 +162,7 @@ final class Fencing {
         if (said == null) {
             return;
         }
-        Incarnation own = said.latest(self);
-        if (own.boot() == ownBoot || !isSettled()) {
-            raise(self, own);
-        }
-        // A boot with a damaged disk waits until its peers have synced its number. An ordinary restart does not,
-        // because a peer's disk may hang.
-        confirmed[peer] = said.synced() || standing.trust() != Trust.DAMAGED ? own : Incarnation.NONE;
-        noteSyncedNumber(peer, hello.boot(), said);
-        learnOfThird(peer, said);
+        learnNumbers(peer, hello, said);
         if (recoveries.learn(said.fences().recoveries(), said.logEra(), hello.trust() == Trust.VERIFIED, logEra())) {
             save();
         }
@@ -176,26 +170,30 @@ final class Fencing {
 
     /** Whether no later boot of the peer is known, and its history is this voter's. */
     boolean admits(int peer, long boot) {
-        return !ofOtherHistory.get(peer) && (latest[peer].number() == 0 || latest[peer].boot() == boot);
+        return !ofOtherHistory.get(peer) && !isOutranked(peer, boot);
     }
 
-    /** Whether the peer now refuses every earlier boot of this member. */
+    /** Whether the peer has confirmed this boot's number. */
     boolean isConfirmedBy(int peer) {
         return !isOn || (latest[self].boot() == ownBoot && confirmed[peer].equals(latest[self]));
     }
 
-    /** Call once for a boot of the peer that is not settled, before this voter vouches for it. Returns whether it took the step. */
+    /** Call once for a boot of the peer that is not settled, before this voter vouches for it. Returns whether it took a step. */
     boolean stepForVouching(int peer, long boot) {
-        boolean takes = isOn && latest[peer].number() > 0 && latest[peer].boot() == boot;
-        if (takes) {
-            raise(peer, new Incarnation(latest[peer].number() + VOUCHED_STEP, boot));
-        }
-        return takes;
+        return false;
     }
+
+    /** Whether this voter refuses the predecessors of the boot that it admits. Among three, it does so before that boot settles. */
+    boolean refusesBootsBefore(int peer, long boot) {
+        return true;
+    }
+
+    /** Takes the numbers that came with a vote among nine, from a log that ends in that era. */
+    void learnFromVote(List<Long> numbers, long era) {}
 
     /** This boot goes on without its peers' confirmation. It settles when it finds a leader, by when it has heard one peer's numbers. */
     void onAttested() {
-        owesStep |= !standing.floorKnown();
+        owesStep |= !isSettled();
     }
 
     void onLeaderFound() {
@@ -222,63 +220,41 @@ final class Fencing {
         return ofOtherHistory.get(peer);
     }
 
-    /** Only a settled boot's number is noted, or a boot that is still starting would take its own number for a later boot's. */
-    private void noteSyncedNumber(int peer, long boot, Provenance said) {
-        Incarnation theirs = said.latest(peer);
-        if (said.settled() && said.synced() && theirs.boot() == boot && theirs.number() != syncedNumbers[peer]) {
-            syncedNumbers[peer] = theirs.number();
-            save();
+    void markReplaced() {
+        isReplaced = true;
+    }
+
+    boolean owesStep() {
+        return owesStep;
+    }
+
+    boolean isSynced() {
+        return disk.isDurable(lastWrite);
+    }
+
+    /** Returns whether that is news. */
+    boolean raise(int member, Incarnation incarnation) {
+        if (!incarnation.isAfter(latest[member])) {
+            return false;
         }
-    }
-
-    /** A voter that has lost its numbers must have them back before it settles, even from a peer that has only its disk to go by. */
-    private void learnOfThird(int peer, Provenance said) {
-        int third = 0 + 1 + 2 - self - peer;
-        boolean isSameEra = said.logEra() == logEra();
-        boolean takes =
-                said.settled() ? isSameEra || !isSettled() : !isSettled() && (isSameEra || log.lastIndex() == 0);
-        if (takes && said.latest(third).isAfter(latest[third])) {
-            raise(third, said.latest(third));
-            fromDisk.set(third, !said.settled());
+        if (incarnation.boot() != latest[member].boot()) {
+            // A boot that has been replaced does not know the terms in which its successor voted.
+            confirmed[member] = Incarnation.NONE;
         }
+        latest[member] = incarnation;
+        save();
+        return true;
     }
 
-    private boolean isSettled() {
-        return standing.floorKnown() && !owesStep;
-    }
-
-    private long logEra() {
+    long logEra() {
         return Eras.of(log.end().term());
     }
 
-    /** Forgets what a disk said of the peers, and all that is known of {@code member}, if that is one. */
-    private void forgetNumbers(int member) {
-        for (int peer = 0; peer < Settings.VOTERS; peer++) {
-            if (peer != self && (fromDisk.get(peer) || peer == member)) {
-                latest[peer] = Incarnation.NONE;
-                syncedNumbers[peer] = 0;
-                fromDisk.clear(peer);
-            }
-        }
-    }
-
-    private void raise(int member, Incarnation incarnation) {
-        if (incarnation.isAfter(latest[member])) {
-            if (incarnation.boot() != latest[member].boot()) {
-                // A boot that has been replaced does not know the terms in which its successor voted.
-                confirmed[member] = Incarnation.NONE;
-            }
-            latest[member] = incarnation;
-            fromDisk.clear(member);
-            save();
-        }
-    }
-
-    private Fences fences() {
+    Fences fences() {
         return new Fences(List.of(latest), Arrays.stream(syncedNumbers).boxed().toList(), recoveries.all());
     }
 
-    private void save() {
+    void save() {
         disk.setFences(fences());
         lastWrite = standing.writeHardState();
         hasNews = true;

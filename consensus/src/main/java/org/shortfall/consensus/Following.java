@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import java.util.List;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.FromLeader;
@@ -10,6 +11,10 @@ import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.SnapshotOffer;
 import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Stage;
+import org.shortfall.consensus.SiteMessage.PollEcho;
+import org.shortfall.consensus.SiteMessage.SiteAck;
+import org.shortfall.consensus.SiteMessage.SiteNotice;
+import org.shortfall.consensus.SiteMessage.SitePoll;
 
 /** Following one leader for one term: takes its entries, learns what is committed, and becomes verified. */
 final class Following {
@@ -27,6 +32,10 @@ final class Following {
     private final SnapshotFetch fetch;
     private final SnapshotServer snapshots;
     private final EarlyAppends early;
+
+    /** Among nine, how far each verified disk at the leader's site and at this one is known to have come in this term. */
+    private final long[] copies = new long[Quorum.NINE];
+
     private History history;
     private long matchIndex;
     private long leaderCommitIndex;
@@ -36,6 +45,7 @@ final class Following {
     private long pass;
     private boolean provenInTerm;
     private boolean ackOwed;
+    private boolean pollOwed;
     private long ackedDurableIndex;
     private long ackedGapEnd;
 
@@ -67,6 +77,7 @@ final class Following {
         if (message instanceof Heartbeat heartbeat) {
             leaderStamp = Math.max(leaderStamp, heartbeat.stamp());
             ackOwed = true;
+            pollOwed = true;
             if (fetch.wantsLater()) {
                 leader.send(new SnapshotWanted(log.handedOutIndex()));
             }
@@ -84,13 +95,30 @@ final class Following {
             case HistoryReply _ -> {}
             case Append append -> onAppend(append);
             case Notice notice -> onNotice(notice);
+            case SiteNotice(List<Long> indexes) -> {
+                for (int place = 0; place < indexes.size(); place++) {
+                    noteCopy(Quorum.siteOf(leader.peer()) + place * Quorum.SITES, indexes.get(place));
+                }
+            }
             case Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case SnapshotOffer offer -> {
-                if (!standing.isPaused() && (matchIndex < offer.baseIndex() || fetch.wantsLater())) {
-                    fetch.onOffer(leader, offer.snapshot());
+                // A later start for its log is what gives a full witness room.
+                boolean takesOffers = !standing.isPaused() || voter.isWitness();
+                if (takesOffers && (matchIndex < offer.baseIndex() || fetch.wantsLater())) {
+                    takeOffer(offer);
                 }
             }
         }
+    }
+
+    void onPoll(Link replica, long stamp) {
+        if (stage().verified()) {
+            leader.send(new PollEcho(replica.peerBoot(), stamp));
+        }
+    }
+
+    void noteCopy(int member, long durableIndex) {
+        copies[member] = Math.max(copies[member], durableIndex);
     }
 
     void advance() {
@@ -122,6 +150,29 @@ final class Following {
             if (!shared) {
                 voter.giveUpHistory();
             }
+        }
+    }
+
+    private void takeOffer(SnapshotOffer offer) {
+        if (Quorum.isWitness(voter.self())) {
+            Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
+            if (start.index() >= offer.baseIndex()) {
+                fetch.onOffer(leader, start);
+            } else {
+                // The next checkpoint may never be committed without this witness.
+                voter.links().stream()
+                        .filter(link -> !Quorum.isWitness(link.peer()))
+                        .forEach(link -> link.send(new SnapshotWanted(offer.baseIndex() - 1)));
+            }
+        } else if (Quorum.isWitness(leader.peer())) {
+            voter.links().stream()
+                    .filter(link -> !Quorum.isWitness(link.peer()) && link.audible())
+                    .filter(link -> snapshots.ofReplicas().of(link.peer()).index() >= offer.baseIndex())
+                    .findFirst()
+                    .ifPresent(
+                            link -> fetch.onOffer(link, snapshots.ofReplicas().of(link.peer())));
+        } else {
+            fetch.onOffer(leader, offer.snapshot());
         }
     }
 
@@ -162,7 +213,7 @@ final class Following {
         Settings settings = voter.settings();
         return !standing.isPaused()
                 && log.bytesBetween(log.handedOutIndex(), log.commitIndex()) < settings.maxRetainedBytes()
-                && log.bytesBetween(snapshots.latest().index(), log.commitIndex()) < settings.maxLogBytes();
+                && !snapshots.isLogFull();
     }
 
     private void take(Entry entry) {
@@ -184,9 +235,15 @@ final class Following {
 
     private void commit() {
         log.commitThrough(Math.min(leaderCommitIndex, matchIndex));
-        long twoCopies = Math.min(leaderDurableIndex, durableIndex());
-        if (standing.verified() && log.holds(twoCopies, standing.term())) {
-            log.commitThrough(twoCopies);
+        if (voter.isWitness()) {
+            return;
+        }
+        copies[voter.self()] = durableIndex();
+        long copiedIndex = voter.quorum().hasWitnesses()
+                ? voter.quorum().copiedIndex(member -> Math.min(copies[member], matchIndex), log.modeAt(matchIndex))
+                : Math.min(leaderDurableIndex, durableIndex());
+        if (standing.verified() && log.holds(copiedIndex, standing.term())) {
+            log.commitThrough(copiedIndex);
         }
     }
 
@@ -200,9 +257,22 @@ final class Following {
 
     private void sendAck(boolean asking) {
         ackOwed = false;
+        int replica = Quorum.siteOf(voter.self());
+        if (replica != voter.self()
+                && replica != Quorum.siteOf(leader.peer())
+                && stage().verified()
+                && durableIndex() > ackedDurableIndex) {
+            voter.link(replica).send(new SiteAck(durableIndex()));
+        }
         ackedDurableIndex = durableIndex();
         ackedGapEnd = gapEnd();
         long stamp = voter.clock().stamp();
+        if ((pollOwed || asking) && voter.quorum().hasWitnesses() && !voter.isWitness()) {
+            pollOwed = false;
+            voter.quorum()
+                    .witnessesOf(replica)
+                    .forEach(witness -> voter.link(witness).send(new SitePoll(stamp)));
+        }
         leader.sendRoutine(new Ack(
                 stamp,
                 leaderStamp,

@@ -90,10 +90,18 @@ final class HandOver {
                 || !voter.standing().willingToLead();
         return better
                 && voter.partnership().worksWith(follower.link().peer())
-                && follower.stage() == Stage.FIT_TO_LEAD
+                && (follower.stage() == Stage.FIT_TO_LEAD || mayRelieveWitness(follower))
                 && follower.silentNs() < voter.detector().doubtNs()
                 && voter.log().bytesAfter(follower.durableIndex())
                         < voter.settings().windowBytes();
+    }
+
+    /** No replica becomes ready while a witness leads, as that takes price epochs. So any replica with the whole log will do. */
+    private boolean mayRelieveWitness(Progress follower) {
+        return voter.isWitness()
+                && !Quorum.isWitness(follower.link().peer())
+                && follower.countedIndex() == voter.log().lastIndex()
+                && voter.log().commitIndex() == voter.log().lastIndex();
     }
 
     private int priority(Progress follower) {

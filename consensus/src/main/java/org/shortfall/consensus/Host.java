@@ -32,6 +32,11 @@ public interface Host {
     /** Reads from a snapshot file. Always answer with {@link Sequencer#onChunkRead}. */
     void readChunk(ChunkRead read);
 
+    /** Gives the read the journal's records. Always answer with {@link Sequencer#onEntriesRead}. Only a witness is asked. */
+    default void readEntries(EntryRead read) {
+        throw new IllegalStateException("a replica was asked for entries that it keeps in memory");
+    }
+
     /**
      * Appends to the incoming snapshot file; answer with {@link Sequencer#onChunkWritten}. Chunks come in order, and
      * one at offset 0 discards any unfinished file.

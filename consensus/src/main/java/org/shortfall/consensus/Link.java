@@ -80,6 +80,34 @@ final class Link {
         return peer;
     }
 
+    long ownBoot() {
+        return ownBoot;
+    }
+
+    /** It is 0 until a boot of the peer has been met. */
+    long peerBoot() {
+        return peerBoot;
+    }
+
+    long outgoingId() {
+        return linkId(ownBoot, peerBoot);
+    }
+
+    /** Like {@link #admits}, for a message that another voter has passed on, and that so says nothing about this link. */
+    boolean admitsRelayed(long linkId) {
+        return everHeard() && linkId == linkId(peerBoot, ownBoot) && !isFencedOff();
+    }
+
+    /** Whether the boot that this link has met is known to have been replaced. */
+    boolean isFencedOff() {
+        return !fencing.admits(peer, peerBoot);
+    }
+
+    /** Whether this link can no longer go back to an earlier boot of the peer. */
+    boolean refusesEarlierBoots() {
+        return fencing.refusesBootsBefore(peer, peerBoot);
+    }
+
     void send(Message message) {
         send(message, standing.term());
     }
@@ -101,7 +129,7 @@ final class Link {
     }
 
     private void send(Message message, long term, boolean urgent) {
-        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), term, message).encode(), urgent);
+        host.send(peer, new Envelope(outgoingId(), term, message).encode(), urgent);
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -143,7 +171,7 @@ final class Link {
     }
 
     boolean admits(Envelope envelope) {
-        if (envelope.linkId() != linkId(peerBoot, ownBoot) || !fencing.admits(peer, peerBoot)) {
+        if (envelope.linkId() != linkId(peerBoot, ownBoot) || isFencedOff()) {
             return false;
         }
         if (envelope.message() instanceof Hello hello) {
@@ -208,12 +236,16 @@ final class Link {
     }
 
     private boolean isAble() {
-        return audible() && !disk.stalled();
+        return audible() && !disk.stalled() && !standing.isFullWitness();
     }
 
     /** Whether the peer could be part of a majority with this node: each hears the other, and its disk works. */
     boolean inTouch() {
         return peerAble && audible();
+    }
+
+    boolean isVerifiedAndInTouch() {
+        return inTouch() && peerTrust == Trust.VERIFIED;
     }
 
     /** The real time since the peer was last in touch, or else since this node started. A pause alone counts as none. */

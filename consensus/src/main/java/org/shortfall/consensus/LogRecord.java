@@ -11,6 +11,7 @@ sealed interface LogRecord {
     int COMMIT_MARK = 2;
     int RESET = 3;
     int FENCED_HARD_STATE = 4;
+    int APPENDED_MODE = 5;
 
     /** An entry, which replaces any at or after its index, and the commit index known when it was written. */
     record Appended(Entry entry, long commitIndex) implements LogRecord {}
@@ -30,16 +31,17 @@ sealed interface LogRecord {
     default byte[] encode() {
         WireWriter out = new WireWriter(VERSION);
         return switch (this) {
-            case Appended(Entry entry, long commitIndex) ->
-                out.kind(APPENDED)
+            case Appended(Entry entry, long commitIndex) -> {
+                out.kind(entry.newMode() == null ? APPENDED : APPENDED_MODE)
                         .numbers(entry.index(), entry.term(), commitIndex)
-                        .bytes(entry.payload())
-                        .finish();
+                        .bytes(entry.payload());
+                yield (entry.newMode() == null ? out : entry.newMode().writeTo(out)).finish();
+            }
             case HardState(long term, boolean damaged, Fences fences) -> {
                 out.kind(fences == null ? HARD_STATE : FENCED_HARD_STATE)
                         .numbers(term)
                         .flag(damaged);
-                yield (fences == null ? out : fences.writeTo(out)).finish();
+                yield (fences == null ? out : fences.writeWitnessesTo(fences.writeTo(out))).finish();
             }
             case CommitMark(long commitIndex) ->
                 out.kind(COMMIT_MARK).numbers(commitIndex).finish();
@@ -52,14 +54,17 @@ sealed interface LogRecord {
         int kind = in.kind(VERSION);
         return in.finish(
                 switch (kind) {
-                    case APPENDED -> {
+                    case APPENDED, APPENDED_MODE -> {
                         long index = in.number();
                         long term = in.number();
                         long commitIndex = in.number();
-                        yield new Appended(new Entry(index, term, in.bytes()), commitIndex);
+                        yield new Appended(
+                                new Entry(index, term, in.bytes(), kind == APPENDED_MODE ? SiteMode.read(in) : null),
+                                commitIndex);
                     }
                     case HARD_STATE -> new HardState(in.number(), in.flag());
-                    case FENCED_HARD_STATE -> new HardState(in.number(), in.flag(), Fences.read(in));
+                    case FENCED_HARD_STATE ->
+                        new HardState(in.number(), in.flag(), Fences.read(in).withWitnessesFrom(in));
                     case COMMIT_MARK -> new CommitMark(in.number());
                     case RESET -> new Reset(in.number());
                     default -> throw in.malformed("unknown kind " + kind);

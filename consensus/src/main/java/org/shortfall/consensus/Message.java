@@ -4,7 +4,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What voters say to each other. Each travels in an {@link Envelope} with the sender's term. */
-sealed interface Message {
+sealed interface Message
+        permits Message.Hello,
+                Message.PreVote,
+                Message.Vote,
+                Message.FromLeader,
+                Message.SnapshotWanted,
+                Message.NewEra,
+                Message.HistoryQuery,
+                Message.Ack,
+                Message.ChunkRequest,
+                Message.Chunk,
+                SiteMessage {
     /** Whether it should overtake bulk traffic. */
     default boolean urgent() {
         return !(this instanceof Append || this instanceof Notice || this instanceof Chunk);
@@ -37,8 +48,13 @@ sealed interface Message {
      * @param logEra the era in which the sender's log ends
      * @param settled the sender's boot can no longer be given a number afresh
      * @param synced the fences are on the sender's disk
+     * @param mode in which the sender's log ends
      */
-    record Provenance(Fences fences, long logEra, boolean settled, boolean synced) {
+    record Provenance(Fences fences, long logEra, boolean settled, boolean synced, SiteMode mode) {
+        Provenance(Fences fences, long logEra, boolean settled, boolean synced) {
+            this(fences, logEra, settled, synced, SiteMode.INITIAL);
+        }
+
         Incarnation latest(int member) {
             return fences.latest().get(member);
         }
@@ -50,17 +66,47 @@ sealed interface Message {
      * @param forTerm the first term in which the sender is still free to vote or win
      * @param standing the sender hears the recipient, may form a majority with it, knows its term floor and has a working disk
      * @param willing the sender is not stopping or replaying, and its disk has not lately been slow
+     * @param claim null in a shard of three voters
      */
-    record PreVote(long forTerm, LogEnd logEnd, Trust trust, boolean standing, boolean willing) implements Message {}
+    record PreVote(
+            long forTerm,
+            LogEnd logEnd,
+            Trust trust,
+            boolean standing,
+            boolean willing,
+            @Nullable Claim claim) implements Message {
+        PreVote(long forTerm, LogEnd logEnd, Trust trust, boolean standing, boolean willing) {
+            this(forTerm, logEnd, trust, standing, willing, null);
+        }
+    }
+
+    /** The quorum by which a candidate among nine stands: that of its log's mode, unless an operator has ended that pair. */
+    record Claim(SiteMode mode, boolean isOverridden) {}
+
+    /**
+     * A vote among nine holds only for this claim, and only beside the votes of these boots, which are listed by voter.
+     *
+     * @param fences the sender's, by voter; see {@link FencingOfNine}
+     */
+    record VoteScope(Claim claim, List<Long> boots, List<Long> fences) {}
 
     /**
      * "You may lead this term, if your log is as up to date as mine." Binding, and sent once the term is durable. Its
      * envelope has that term even if the sender has only pledged it; see {@link Election}.
      */
-    record Vote(LogEnd logEnd, long commitIndex, Trust trust) implements Message {}
+    record Vote(
+            LogEnd logEnd,
+            long commitIndex,
+            Trust trust,
+            @Nullable VoteScope scope) implements Message {
+        Vote(LogEnd logEnd, long commitIndex, Trust trust) {
+            this(logEnd, commitIndex, trust, null);
+        }
+    }
 
     /** Only a term's leader sends these. */
-    sealed interface FromLeader extends Message {}
+    sealed interface FromLeader extends Message
+            permits Append, Notice, Heartbeat, SnapshotOffer, HistoryReply, SiteMessage.SiteNotice {}
 
     /**
      * Entries that follow {@code previous}. With none, it asks whether everything sent before it has arrived.

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pair rule, which lets either survivor restart with any disk while the third site is dark.
  *
+ * <p>Nine voters make no promises, and have the {@link SitePair} instead.
+ *
  * <p>Each survivor promises the other to form no majority without it: it is then <i>bound</i> to its partner. A voter that
  * <i>holds</i> such a promise is in every majority, so it knows the latest term and has every committed entry. It can
  * therefore vouch for its partner's next boot, which then need not hear from the third member, and is bound in turn.
@@ -32,9 +34,9 @@ final class Partnership {
     private final long pairAfterNs;
 
     /** By peer, the state with the highest serial from its current boot. */
-    private final PairState[] heard = new PairState[Settings.VOTERS];
+    private final PairState[] heard = new PairState[Quorum.NINE];
 
-    private final boolean[] dark = new boolean[Settings.VOTERS];
+    private final boolean[] dark = new boolean[Quorum.NINE];
 
     private int partner = NOBODY;
     private @Nullable LogEnd offer;

@@ -2,7 +2,8 @@ package org.shortfall.consensus;
 
 import static org.shortfall.consensus.AwakeClock.MS;
 
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
@@ -24,6 +25,14 @@ final class Progress {
     private final EntryLog log;
     private final AwakeClock clock;
     private final Settings settings;
+    private final SiteRelay relay;
+    private final boolean isMajorityWithLeader;
+    private final LeaderProofs proofs = new LeaderProofs();
+
+    /** Nothing may overtake these batches, or the follower would report a gap. */
+    private final Set<EntryRead> reads = new HashSet<>();
+
+    private final Host host;
     private final long barrierIndex;
     private @Nullable Ack ack;
     private long ackedAt = AwakeClock.NEVER;
@@ -35,8 +44,11 @@ final class Progress {
     private long quietSince;
     private long movedAt;
 
-    Progress(Voter voter, Link link) {
+    Progress(Voter voter, Link link, SiteRelay relay) {
+        this.relay = relay;
+        this.isMajorityWithLeader = voter.quorum().isMajority(2);
         this.link = link;
+        this.host = voter.host();
         this.log = voter.log();
         this.clock = voter.clock();
         this.settings = voter.settings();
@@ -90,7 +102,22 @@ final class Progress {
             if (sentIndex == matchIndex) {
                 quietSince = clock.now();
             }
-            sentIndex = sendBatch(sentIndex, log.lastIndex());
+            if (sentIndex < log.evictedIndex()) {
+                sentIndex = readBatch(sentIndex);
+            } else if (reads.isEmpty()) {
+                Append append = batch(sentIndex, log.lastIndex());
+                relay.send(this, append);
+                sentIndex += append.entries().size();
+            } else {
+                return;
+            }
+        }
+    }
+
+    void onRead(EntryRead read) {
+        if (reads.remove(read) && read.isComplete()) {
+            link.send(read.toAppend(log.commitIndex(), pass));
+            quietSince = clock.now();
         }
     }
 
@@ -107,14 +134,19 @@ final class Progress {
 
     void repairIfDue() {
         Ack latest = ack;
-        if (latest == null || !streaming() || matchIndex == sentIndex || !link.audible()) {
+        if (latest == null || !streaming() || matchIndex == sentIndex || !link.audible() || !reads.isEmpty()) {
             return;
         }
         boolean lost = hasGap(latest) && latest.gapEnd() > matchIndex;
         if (clock.since(quietSince) < (lost ? REORDERING_NS : roundTripNs + PROBE_MARGIN_NS)) {
             return;
         }
-        if (lost) {
+        if (lost && matchIndex < log.evictedIndex()) {
+            // The stream starts again at the gap, as the disk's batches would arrive after the probe.
+            sentIndex = matchIndex;
+            pass++;
+            return;
+        } else if (lost) {
             long through = Math.min(latest.gapEnd(), sentIndex);
             for (long after = matchIndex; after < through; ) {
                 after = sendBatch(after, through);
@@ -153,7 +185,19 @@ final class Progress {
      * had a leader at that time.
      */
     long trustedStamp() {
+        if (!isMajorityWithLeader) {
+            return proofs.provenStamp();
+        }
         return ack != null && ack.stage().verified() ? ack.stamp() : 0;
+    }
+
+    /** The latest of the leader's stamps that the follower has echoed, or 0 if it is unverified. */
+    long echoedStamp() {
+        return ack != null && ack.stage().verified() ? ack.echoedStamp() : 0;
+    }
+
+    LeaderProofs proofs() {
+        return proofs;
     }
 
     Stage stage() {
@@ -164,8 +208,9 @@ final class Progress {
         return link;
     }
 
+    /** A boot is not verified while its predecessor could still come back, and acknowledge later entries. */
     long barrierIndex() {
-        return barrierIndex;
+        return link.refusesEarlierBoots() ? barrierIndex : Long.MAX_VALUE;
     }
 
     long matchIndex() {
@@ -188,9 +233,21 @@ final class Progress {
         return report.pass() == pass && report.gapEnd() > report.matchIndex();
     }
 
+    private long readBatch(long after) {
+        EntryRead read =
+                new EntryRead(link.peer(), log, after, log.batchEnd(after, log.evictedIndex(), settings.batchBytes()));
+        reads.add(read);
+        host.readEntries(read);
+        return read.lastIndex();
+    }
+
     private long sendBatch(long after, long through) {
-        List<Entry> entries = log.batch(after, through, settings.batchBytes());
-        link.send(new Append(log.endAt(after), log.commitIndex(), pass, entries));
-        return after + entries.size();
+        Append append = batch(after, through);
+        link.send(append);
+        return after + append.entries().size();
+    }
+
+    private Append batch(long after, long through) {
+        return new Append(log.endAt(after), log.commitIndex(), pass, log.batch(after, through, settings.batchBytes()));
     }
 }

@@ -1,9 +1,11 @@
 package org.shortfall.consensus;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.shortfall.consensus.SiteMessage.FloorReport;
 
 /**
  * Every rule that counts voters. Voters are numbered from 0 and dealt to the three sites in turn. The rules assume that all old, empty or
@@ -11,9 +13,24 @@ import java.util.stream.IntStream;
  */
 record Quorum(int voters) {
     static final int SITES = 3;
+    static final int VOTERS_AT_A_SITE = 3;
+    static final int NINE = SITES * VOTERS_AT_A_SITE;
 
     static int siteOf(int voter) {
         return voter % SITES;
+    }
+
+    static boolean isWitness(int voter) {
+        return voter >= SITES;
+    }
+
+    /** The witnesses at a replica's site. */
+    IntStream witnessesOf(int replica) {
+        return IntStream.iterate(replica + SITES, witness -> witness < voters, witness -> witness + SITES);
+    }
+
+    boolean hasWitnesses() {
+        return voters > SITES;
     }
 
     int[] peersOf(int voter) {
@@ -54,6 +71,17 @@ record Quorum(int voters) {
                 && (heard.get(peer) == Trust.VERIFIED || siteOf(peer) != siteOf(self)));
     }
 
+    /** The same among nine, where two verified voters of a pair of sites can vouch for a boot that has heard four peers in all. */
+    boolean givesFloorAmongNine(int self, Map<Integer, FloorReport> reports) {
+        Map<Integer, Trust> trusts = new HashMap<>();
+        reports.forEach((peer, report) -> trusts.put(peer, report.trust()));
+        return givesFloorTo(self, trusts)
+                || (isMajority(1 + reports.size())
+                        && reports.values().stream()
+                                .filter(report -> report.trust() == Trust.VERIFIED)
+                                .anyMatch(report -> canVouch(peer -> report.equals(reports.get(peer)), report.mode())));
+    }
+
     /**
      * The restart rule: these voters may elect if a majority remains without the unverified ones of any one site. Disks that are known to be
      * damaged count from one site only. With three voters, that takes two verified ones, or all three with at most one damaged.
@@ -67,5 +95,24 @@ record Quorum(int voters) {
                             case UNVERIFIED -> siteOf(voter) != oldSite;
                             case DAMAGED -> siteOf(voter) != oldSite && siteOf(voter) == damagedSite;
                         })));
+    }
+
+    /** The rule for nine voters, which allows for the site pair. */
+    boolean mayElect(Map<Integer, Trust> trusts, Message.Claim claim) {
+        return isMajority(voter -> trusts.containsKey(voter)
+                        && (claim.isOverridden() || claim.mode().counts(voter)))
+                && (canVouch(voter -> trusts.get(voter) == Trust.VERIFIED, claim.mode()) || mayElect(trusts));
+    }
+
+    /** Whether every quorum of a pair of sites includes one of these voters. */
+    boolean canVouch(IntPredicate isVerified, SiteMode mode) {
+        return mode.stage() == SiteMode.Stage.PAIRED
+                && !isMajority(voter -> mode.counts(voter) && !isVerified.test(voter));
+    }
+
+    /** How far these verified disks commit a log that ends in this mode. Opening the mode does not lower the bar for earlier entries. */
+    long copiedIndex(IntToLongFunction durableIndexOf, SiteMode mode) {
+        long index = reachedByMajority(voter -> mode.counts(voter) ? durableIndexOf.applyAsLong(voter) : 0);
+        return mode.stage() == SiteMode.Stage.OPEN && index < mode.index() ? 0 : index;
     }
 }

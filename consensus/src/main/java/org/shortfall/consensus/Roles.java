@@ -3,6 +3,9 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.Sequencer.NOBODY;
 
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.FromLeader;
@@ -18,13 +21,14 @@ final class Roles {
     private final Standing standing;
     private final SnapshotServer snapshots;
     private final SnapshotFetch fetch;
+    private final SiteVoting sites;
     private final Election election;
     private @Nullable Leadership leadership;
 
     /** This is kept while the leader is suspected, so that following can resume if that was a false alarm. */
     private @Nullable Following following;
 
-    private @Nullable Pledge pledge;
+    private final Map<Integer, Pledge> pledges = new TreeMap<>();
     private int leader = NOBODY;
 
     /** A term whose leader is known to have left office. Its delayed messages must not bring it back. */
@@ -35,7 +39,8 @@ final class Roles {
         this.standing = voter.standing();
         this.snapshots = snapshots;
         this.fetch = fetch;
-        this.election = new Election(voter, this::enterTerm);
+        this.sites = new SiteVoting(voter);
+        this.election = new Election(voter, sites, this::enterTerm);
     }
 
     int leader() {
@@ -56,8 +61,13 @@ final class Roles {
     }
 
     void enterTerm(long term) {
+        long era = Eras.of(standing.term());
         standing.enterTerm(Math.max(term, election.pledgedTerm()));
-        pledge = null;
+        if (Eras.of(standing.term()) != era) {
+            // What the replicas have reported may be of a history that the recovery gives up.
+            voter.links().forEach(link -> snapshots.onReport(link.peer(), Snapshot.NONE));
+        }
+        pledges.clear();
         leaveRole();
         election.onNewTerm();
     }
@@ -80,10 +90,9 @@ final class Roles {
 
     /** Nothing that the peer's earlier boot said may count from now on: its disk may no longer back it. */
     void onPeerRestarted(int peer) {
-        if (pledge != null && pledge.from() == peer) {
-            pledge = null;
-        }
+        pledges.remove(peer);
         election.onPeerRestarted(peer);
+        sites.onPeerRestarted(peer);
         voter.partnership().onPeerRestarted(peer);
         voter.detector().forget(peer);
         if (leadership != null) {
@@ -101,6 +110,37 @@ final class Roles {
     void onPartnerStopped() {
         voter.partnership().onPartnerStopped();
         vacateTerm();
+    }
+
+    void onPairedSiteStopped() {
+        sites.overridePair();
+        vacateTerm();
+    }
+
+    SiteVoting sites() {
+        return sites;
+    }
+
+    boolean hasPledged() {
+        return election.pledgedTerm() != 0;
+    }
+
+    void onSitePoll(int from, long stamp) {
+        if (following != null && !hasPledged()) {
+            following.onPoll(voter.link(from), stamp);
+        }
+    }
+
+    void onPollEcho(int from, SiteMessage.PollEcho echo) {
+        if (leadership != null) {
+            leadership.onPollEcho(from, echo);
+        }
+    }
+
+    void onSiteAck(int from, long durableIndex) {
+        if (following != null) {
+            following.noteCopy(from, durableIndex);
+        }
     }
 
     void onPreVote(int from, PreVote preVote) {
@@ -122,12 +162,15 @@ final class Roles {
         if (isLeaderTrusted() || term < standing.firstFreeTerm()) {
             decline(term);
         } else {
-            pledge = new Pledge(from, term, vote);
+            pledges.put(from, new Pledge(from, term, vote));
         }
     }
 
     void onVote(int from, Vote vote) {
         election.onVote(from, vote);
+        if (leadership != null && voter.quorum().hasWitnesses()) {
+            leadership.onVote(from, vote);
+        }
     }
 
     void onAck(int from, Ack ack) {
@@ -146,7 +189,7 @@ final class Roles {
         } else if (voter.detector().doubts()) {
             // The leader is back, but this node has already sent a pre-vote. A peer that answered it with a pledge does
             // nothing more for the leader until it is released, so release it now.
-            decline(pledge == null ? standing.firstFreeTerm() : pledge.term());
+            decline(latestPledgedTerm().orElse(standing.firstFreeTerm()));
         }
         Invariant.check(leadership == null && following.leader() == from, "a term has two leaders");
         leader = from;
@@ -177,8 +220,8 @@ final class Roles {
             // Only a boot that has just been vouched for gets here, and it has taken nothing from that leader yet.
             leaveRole();
         }
-        if (pledge != null && leader == NOBODY) {
-            redeem(pledge);
+        if (!pledges.isEmpty() && leader == NOBODY) {
+            redeemPledges();
         }
         if (following != null && election.pledgedTerm() == 0) {
             following.advance();
@@ -196,7 +239,9 @@ final class Roles {
                 beginEra(0);
             }
         }
-        voter.partnership().advance(isElecting() ? NOBODY : leader);
+        if (!voter.quorum().hasWitnesses()) {
+            voter.partnership().advance(isElecting() ? NOBODY : leader);
+        }
     }
 
     long deadline() {
@@ -220,15 +265,20 @@ final class Roles {
     }
 
     private void decline(long term) {
-        pledge = null;
+        pledges.clear();
         election.decline(term);
     }
 
-    private void redeem(Pledge held) {
-        enterTerm(held.term());
-        if (standing.term() == held.term()) {
-            election.onVote(held.from(), held.vote());
-        }
+    private OptionalLong latestPledgedTerm() {
+        return pledges.values().stream().mapToLong(Pledge::term).max();
+    }
+
+    private void redeemPledges() {
+        List<Pledge> held = List.copyOf(pledges.values());
+        enterTerm(latestPledgedTerm().orElseThrow());
+        held.stream()
+                .filter(pledge -> pledge.term() == standing.term())
+                .forEach(pledge -> election.onVote(pledge.from(), pledge.vote()));
     }
 
     private void takeOffice() {
@@ -236,7 +286,8 @@ final class Roles {
         voter.becomeVerified("its peers elected this node");
         voter.host().onEvent("leading in term " + standing.term());
         leader = voter.self();
-        leadership = new Leadership(voter, snapshots, election.votes());
+        leadership =
+                new Leadership(voter, snapshots, election.votes(), sites.claim().isOverridden());
         election.onLeaderFound();
         leadership.advance();
     }
@@ -252,7 +303,12 @@ final class Roles {
             vacateTerm();
         } else {
             voter.host().onEvent("handing over to " + voter.host().nameOf(successor));
-            election.handOverTo(successor);
+            if (voter.quorum().hasWitnesses()) {
+                // One vote elects nobody among nine. The successor has the whole log, so it outranks this voter.
+                vacateTerm();
+            } else {
+                election.handOverTo(successor);
+            }
         }
     }
 

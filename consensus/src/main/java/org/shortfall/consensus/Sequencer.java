@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
+import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Chunk;
 import org.shortfall.consensus.Message.ChunkRequest;
 import org.shortfall.consensus.Message.FromLeader;
@@ -15,9 +16,17 @@ import org.shortfall.consensus.Message.NewEra;
 import org.shortfall.consensus.Message.PreVote;
 import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Vote;
+import org.shortfall.consensus.SiteMessage.Addressee;
+import org.shortfall.consensus.SiteMessage.FloorReport;
+import org.shortfall.consensus.SiteMessage.PollEcho;
+import org.shortfall.consensus.SiteMessage.Relay;
+import org.shortfall.consensus.SiteMessage.Relayed;
+import org.shortfall.consensus.SiteMessage.SiteAck;
+import org.shortfall.consensus.SiteMessage.SitePoll;
+import org.shortfall.consensus.SiteMessage.SnapshotReport;
 
 /**
- * One of a shard's three voters: Raft, with a restart rule that distrusts every disk until its peers have vouched for
+ * One of a shard's three or nine voters: Raft, with a restart rule that distrusts every disk until its peers have vouched for
  * it. It has no I/O, threads or clock. One thread drives it with times from a monotonic clock, and its effects go to a
  * {@link Host}. An {@link IllegalStateException} from any method is a broken invariant, and must stop the node.
  */
@@ -35,6 +44,7 @@ public final class Sequencer {
     private final SnapshotServer snapshots;
     private final SnapshotFetch fetch;
     private final Roles roles;
+    private final Attestations attestations;
     private int reportedLeader = NOBODY;
     private long reportedTerm;
     private long retiredAt;
@@ -46,6 +56,7 @@ public final class Sequencer {
         snapshots = new SnapshotServer(voter, start.snapshot());
         fetch = new SnapshotFetch(voter, snapshots);
         roles = new Roles(voter, snapshots, fetch);
+        attestations = new Attestations(voter, roles);
     }
 
     /**
@@ -79,9 +90,17 @@ public final class Sequencer {
         }
         if (link.admits(envelope)) {
             voter.detector().heard(from);
-            if (envelope.message() instanceof Vote) {
+            if (envelope.message() instanceof Vote vote) {
                 // An empty log gets a vote only from a node that has found all three empty.
                 voter.standing().oweNoFirstVote();
+                if (vote.scope() != null) {
+                    voter.fencing()
+                            .learnFromVote(
+                                    vote.scope().fences(), Eras.of(vote.logEnd().term()));
+                }
+                if (standsDown()) {
+                    return;
+                }
             }
             if (envelope.message() instanceof Vote vote && envelope.term() > term() && roles.takesPledgeFrom(from)) {
                 roles.onPledge(from, envelope.term(), vote);
@@ -94,6 +113,9 @@ public final class Sequencer {
         }
         if (envelope.message() instanceof Hello hello) {
             link.answer(hello);
+            if (voter.quorum().hasWitnesses()) {
+                answerAmongNine(link, hello);
+            }
         }
         advance();
     }
@@ -110,7 +132,7 @@ public final class Sequencer {
     public void onDetourBegan(int peer) {
         Leadership leadership = roles.leadership();
         if (leadership != null) {
-            leadership.follower(peer).sendAgain();
+            leadership.sendAgain(peer);
         }
     }
 
@@ -121,7 +143,7 @@ public final class Sequencer {
     public void onLinkRestored(int peer) {
         Leadership leadership = roles.leadership();
         if (leadership != null && voter.link(peer).audible()) {
-            leadership.follower(peer).sendAgain();
+            leadership.sendAgain(peer);
         }
     }
 
@@ -251,9 +273,9 @@ public final class Sequencer {
         return voter.standing().term();
     }
 
-    /** Whether the log takes no more entries until it is told of a later snapshot. */
-    public boolean isLogFull() {
-        return voter.standing().logIsFull();
+    /** Whether the log takes no more entries until it is told of a later snapshot, or a witness can't begin its log without one. */
+    public boolean needsSnapshot() {
+        return voter.standing().logIsFull() || snapshots.isLaterOneWanted();
     }
 
     public long commitIndex() {
@@ -273,6 +295,39 @@ public final class Sequencer {
 
     public long lastIndex() {
         return voter.log().lastIndex();
+    }
+
+    /**
+     * For a witness: a later point at which its log may begin, or null. The host stores that description, which has no file, and then calls
+     * {@link #compact}. A witness waits for the third replica while its log is under half the size of a replica's full log.
+     */
+    public @Nullable Snapshot laterLogStart() {
+        EntryLog log = voter.log();
+        boolean hasRoom =
+                log.bytesAfter(snapshots.latest().index()) < voter.settings().maxLogBytes() / 2;
+        Snapshot start = hasRoom
+                ? snapshots.ofReplicas().reachedAtAllSites()
+                : snapshots.ofReplicas().reachedAtTwoSites();
+        boolean isLater = start.index() > snapshots.latest().index() && start.index() <= log.handedOutIndex();
+        return isLater && log.holds(start.index(), start.term()) ? start : null;
+    }
+
+    /** Answers {@link Host#readEntries}, whether or not all the entries were found. */
+    public void onEntriesRead(EntryRead read) {
+        Leadership leadership = roles.leadership();
+        if (leadership != null) {
+            leadership.follower(read.peer()).onRead(read);
+        }
+    }
+
+    /** The number of entries since the latest snapshot. */
+    public long logLength() {
+        return lastIndex() - snapshots.latest().index();
+    }
+
+    /** What a snapshot at this applied entry must store. */
+    public SiteMode modeAt(long index) {
+        return voter.log().modeAt(index);
     }
 
     /** Call once a local snapshot is durable. One that a later snapshot has overtaken is ignored. */
@@ -323,7 +378,8 @@ public final class Sequencer {
      * not yet missed it, and made no promise.
      */
     public boolean mayStop() {
-        return voter.partnership().mayStop(voter.clock().since(retiredAt));
+        return voter.quorum().hasWitnesses()
+                || voter.partnership().mayStop(voter.clock().since(retiredAt));
     }
 
     /** Names the latest recovery that the committed entries have been through, by its time in seconds. It is 0 if there was none. */
@@ -338,7 +394,7 @@ public final class Sequencer {
 
     /** Whether {@link #attest} would change anything. */
     public boolean canBeAttested() {
-        return !voter.standing().verified() || voter.partnership().missingPartner() != NOBODY;
+        return attestations.wouldChangeAnything();
     }
 
     /**
@@ -347,33 +403,37 @@ public final class Sequencer {
      * To attest a damaged disk is a recovery, which begins an era.
      */
     public void attest(long unixSeconds) {
-        if (voter.standing().trust() == Trust.DAMAGED) {
-            roles.beginEra(unixSeconds);
-        }
-        if (!voter.standing().verified()) {
-            voter.fencing().onAttested();
-            voter.standing().fixFloor();
-            voter.becomeVerified("an operator attested that the disk is current");
-        }
-        if (voter.partnership().missingPartner() != NOBODY) {
-            roles.onPartnerStopped();
-        }
+        attestations.attest(unixSeconds);
         advance();
     }
 
     /** Whether the shard would go on, with no operator, if this voter crashed and came back. */
     public boolean mayRestart() {
+        if (voter.quorum().hasWitnesses()) {
+            return voter.standing().verified()
+                    && voter.quorum()
+                            .isMajority(member -> member != voter.self()
+                                    && voter.log().mode().counts(member)
+                                    && voter.link(member).isVerifiedAndInTouch());
+        }
         Partnership partnership = voter.partnership();
         return voter.standing().verified()
                 && !isLeftOut()
                 && (partnership.partner() == NOBODY || partnership.isPaired())
                 && voter.links().stream()
                         .filter(link -> partnership.worksWith(link.peer()))
-                        .allMatch(link -> link.inTouch() && link.peerTrust() == Trust.VERIFIED);
+                        .allMatch(Link::isVerifiedAndInTouch);
     }
 
     /** Whether the other two are still paired, so that this voter could not yet stand in for one of them. */
     public boolean isLeftOut() {
+        if (voter.quorum().hasWitnesses()) {
+            // A site stays out for as long as both its witnesses are down, and its replica serves meanwhile.
+            return !voter.log().mode().counts(voter.self())
+                    && voter.quorum()
+                            .witnessesOf(voter.self())
+                            .anyMatch(witness -> voter.link(witness).inTouch());
+        }
         List<Link> links = voter.links();
         return voter.partnership().isLeftOutBy(links.getFirst())
                 || voter.partnership().isLeftOutBy(links.getLast());
@@ -393,9 +453,7 @@ public final class Sequencer {
 
     /** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
     private void watchLog() {
-        EntryLog log = voter.log();
-        boolean isFull = log.bytesBetween(snapshots.latest().index(), log.commitIndex())
-                >= voter.settings().maxLogBytes();
+        boolean isFull = snapshots.isLogFull();
         if (isFull && !voter.standing().logIsFull()) {
             voter.host().onEvent("the log is full, and takes no more entries until a snapshot has been written");
         }
@@ -407,10 +465,10 @@ public final class Sequencer {
         Fencing fencing = voter.fencing();
         if (link.acceptsNewBoot(hello)) {
             roles.onPeerRestarted(link.peer());
+            snapshots.onReport(link.peer(), Snapshot.NONE);
             voter.host().onPeerStarted(link.peer());
         }
-        if (fencing.isReplaced()) {
-            voter.host().onReplaced();
+        if (standsDown()) {
             return false;
         }
         boolean isOutvoted = voter.quorum().isMajority(fencing::isOfOtherHistory);
@@ -422,6 +480,26 @@ public final class Sequencer {
         return true;
     }
 
+    private boolean standsDown() {
+        if (voter.fencing().isReplaced()) {
+            voter.host().onReplaced();
+        }
+        return voter.fencing().isReplaced();
+    }
+
+    private void answerAmongNine(Link link, Hello hello) {
+        if (!voter.isWitness() && Eras.areOneHistory(voter.log().end(), term())) {
+            link.send(new SnapshotReport(snapshots.latest()));
+        }
+        if (hello.trust() != Trust.VERIFIED
+                && !roles.hasPledged()
+                && link.refusesEarlierBoots()
+                && voter.fencing().isSynced()) {
+            link.send(new FloorReport(voter.standing().trust(), voter.log().mode()));
+        }
+        attestations.repeatTo(link);
+    }
+
     private void onHello(int from, Hello hello) {
         Fencing fencing = voter.fencing();
         if (fencing.showsDiskIsOutdated(hello)) {
@@ -431,6 +509,7 @@ public final class Sequencer {
         voter.partnership().onPairState(from, hello.pairState(), fencing.isConfirmedBy(from));
         Standing standing = voter.standing();
         if (!standing.floorKnown()
+                && !voter.quorum().hasWitnesses()
                 && voter.quorum()
                         .givesFloorTo(
                                 voter.self(),
@@ -453,6 +532,7 @@ public final class Sequencer {
             case Ack ack when current -> roles.onAck(from, ack);
             case FromLeader message when current -> roles.onLeaderMessage(from, message);
             case ChunkRequest request -> snapshots.onRequest(from, request);
+            case SnapshotWanted wanted when Quorum.isWitness(from) -> snapshots.onWantedAfter(wanted.afterIndex());
             case SnapshotWanted wanted -> {
                 Leadership leadership = roles.leadership();
                 if (leadership != null) {
@@ -466,14 +546,55 @@ public final class Sequencer {
                 }
             }
             case Chunk chunk -> fetch.onChunk(from, chunk);
+            case FloorReport report -> {
+                if (!voter.standing().floorKnown() && roles.sites().onFloorReport(from, report)) {
+                    voter.standing().fixFloor();
+                }
+            }
+            case SiteAck(long durableIndex) when current -> roles.onSiteAck(from, durableIndex);
+            case SitePoll(long stamp) when current -> roles.onSitePoll(from, stamp);
+            case PollEcho echo when current -> roles.onPollEcho(from, echo);
+            case SnapshotReport(Snapshot snapshot) -> {
+                if (Eras.of(envelope.term()) == Eras.of(term())) {
+                    snapshots.onReport(from, snapshot);
+                }
+            }
+            case SiteMessage.Attestation attestation -> attestations.onReplicaAttested(attestation);
+            case Relay relay -> onRelay(from, envelope.term(), relay);
+            case Relayed relayed -> onRelayed(relayed);
             case NewEra _ when current -> voter.standing().noteNewEra(false);
-            case Vote _, Ack _, FromLeader _, NewEra _ -> {}
+            case Vote _, Ack _, FromLeader _, NewEra _, SiteAck _, SitePoll _, PollEcho _ -> {}
+        }
+    }
+
+    /** The others' copies leave before this voter writes its own. */
+    private void onRelay(int leader, long term, Relay relay) {
+        Append shared = relay.append();
+        for (Addressee to : relay.addressees()) {
+            Append append = new Append(shared.previous(), shared.commitIndex(), to.pass(), shared.entries());
+            Relayed copy = new Relayed(leader, to.linkId(), term, append);
+            if (to.voter() == voter.self()) {
+                onRelayed(copy);
+            } else {
+                voter.link(to.voter()).send(copy);
+            }
+        }
+    }
+
+    private void onRelayed(Relayed copy) {
+        if (voter.link(copy.leader()).admitsRelayed(copy.linkId())) {
+            dispatch(copy.leader(), new Envelope(copy.linkId(), copy.term(), copy.append()));
         }
     }
 
     private void advance() {
         roles.advance();
         fetch.advance();
+        if (voter.isWitness() && !fetch.installing()) {
+            voter.log().skipCommitted();
+            voter.log()
+                    .evictPayloads(voter.disk().durableIndex(), voter.settings().slackBytes());
+        }
         voter.reads().confirm();
         if (leader() != NOBODY) {
             voter.fencing().onLeaderFound();

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * Who a voter is, its bounds on memory, and when it pairs.
  *
- * @param self 0, 1 or 2
+ * @param self the replicas are 0, 1 and 2. Among nine voters, replica n has the witnesses n + 3 and n + 6 at its site
  * @param priorities one for each voter; leadership moves to a higher one, and the first of equals wins a tie
  * @param windowBytes the most that may be on its way to one follower, as entries or as snapshot chunks
  * @param maxUncommittedBytes the uncommitted tail at which proposals are pushed back
@@ -36,8 +36,10 @@ public record Settings(
 
     public Settings {
         priorities = List.copyOf(priorities);
-        if (priorities.size() != VOTERS || self < 0 || self >= VOTERS) {
-            throw new IllegalArgumentException("a shard has exactly three voters, numbered from 0");
+        if ((priorities.size() != VOTERS && priorities.size() != Quorum.NINE)
+                || self < 0
+                || self >= priorities.size()) {
+            throw new IllegalArgumentException("a shard has three or nine voters, numbered from 0");
         }
         if (windowBytes <= 0 || maxUncommittedBytes <= 0 || maxLogBytes <= maxUncommittedBytes) {
             throw new IllegalArgumentException(
@@ -61,6 +63,14 @@ public record Settings(
                 Math.min(slackBytes, heapBytes / 64),
                 Math.min(maxRetainedBytes, heapBytes / 8),
                 pairAfterNs);
+    }
+
+    public boolean hasWitnesses() {
+        return priorities.size() > VOTERS;
+    }
+
+    public static boolean isWitness(int voter) {
+        return Quorum.isWitness(voter);
     }
 
     int priority(int voter) {

@@ -25,13 +25,42 @@ final class SnapshotServer {
     private final Voter voter;
     private final EntryLog log;
     private final Map<Integer, Pin> pins = new TreeMap<>();
+    private final ReplicaSnapshots ofReplicas = new ReplicaSnapshots();
     private Snapshot latest;
     private long readingBytes;
+    private long wantedAfterIndex = -1;
 
     SnapshotServer(Voter voter, Snapshot latest) {
         this.voter = voter;
         this.log = voter.log();
         this.latest = latest;
+        onReport(voter.self(), latest);
+    }
+
+    ReplicaSnapshots ofReplicas() {
+        return ofReplicas;
+    }
+
+    void onReport(int from, Snapshot snapshot) {
+        if (!Quorum.isWitness(from)) {
+            ofReplicas.set(from, snapshot);
+        }
+    }
+
+    /** A witness keeps its entries on disk, so its host decides when it is full. */
+    boolean isLogFull() {
+        return !voter.isWitness()
+                && log.bytesBetween(latest.index(), log.commitIndex())
+                        >= voter.settings().maxLogBytes();
+    }
+
+    /** A witness waits for a second site to have a snapshot after this index. */
+    void onWantedAfter(long index) {
+        wantedAfterIndex = index;
+    }
+
+    boolean isLaterOneWanted() {
+        return latest.index() <= wantedAfterIndex && log.handedOutIndex() > wantedAfterIndex;
     }
 
     Snapshot latest() {
@@ -43,9 +72,11 @@ final class SnapshotServer {
             Invariant.check(
                     snapshot.sizeBytes() > 0
                             && snapshot.index() <= log.handedOutIndex()
-                            && log.holds(snapshot.index(), snapshot.term()),
+                            && log.holds(snapshot.index(), snapshot.term())
+                            && snapshot.mode().equals(log.modeAt(snapshot.index())),
                     "a snapshot does not match the applied log");
             latest = snapshot;
+            onReport(voter.self(), snapshot);
         }
     }
 
@@ -94,8 +125,12 @@ final class SnapshotServer {
     void trimLog(List<Progress> followers) {
         pins.values().removeIf(pin -> voter.clock().since(pin.askedAt()) >= PIN_NS);
         Settings settings = voter.settings();
-        for (int dropped = 0; dropped < DROPS_PER_TICK && retainedBytes() > settings.slackBytes(); dropped++) {
-            if (retainedBytes() <= settings.maxRetainedBytes() && peerResumesAt(log.baseIndex(), followers)) {
+        // A witness's older entries are only on its disk, which drops them with the log's start.
+        long slackBytes = voter.isWitness() ? 0 : settings.slackBytes();
+        for (int dropped = 0; dropped < DROPS_PER_TICK && retainedBytes() > slackBytes; dropped++) {
+            if (!voter.isWitness()
+                    && retainedBytes() <= settings.maxRetainedBytes()
+                    && peerResumesAt(log.baseIndex(), followers)) {
                 return;
             }
             log.dropFirst();
@@ -107,7 +142,8 @@ final class SnapshotServer {
     }
 
     private boolean peerResumesAt(long index, List<Progress> followers) {
-        return pins.values().stream().anyMatch(pin -> pin.snapshot().index() == index)
+        return (voter.quorum().hasWitnesses() && ofReplicas.reachedAtTwoSites().index() == index)
+                || pins.values().stream().anyMatch(pin -> pin.snapshot().index() == index)
                 || followers.stream().anyMatch(peer -> peer.matchIndex() == index && peer.silentNs() < PIN_NS);
     }
 }

@@ -29,6 +29,7 @@ final class Standing {
     private boolean givenUp;
     private boolean floorKnown;
     private Trust trust;
+    private boolean witness;
     private boolean retiring;
     private boolean readyToLead = true;
     private boolean replaying;
@@ -194,6 +195,10 @@ final class Standing {
         return disk.writeHardState(owesFirstVote() ? 0 : Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
     }
 
+    void becomeWitness() {
+        witness = true;
+    }
+
     void retire() {
         retiring = true;
     }
@@ -216,6 +221,10 @@ final class Standing {
 
     boolean isPaused() {
         return paused;
+    }
+
+    boolean isFullWitness() {
+        return witness && paused;
     }
 
     void setAwaitsFirstState(boolean awaits) {
@@ -277,6 +286,7 @@ final class Standing {
     boolean mustGiveWay() {
         boolean lastingDetour = detoured && clock.since(detouredAt) >= LASTING_DETOUR_NS;
         return retiring
+                || witness
                 || replaying
                 || paused
                 || logFull

@@ -40,6 +40,7 @@ public record Status(
      *
      * @param silentNs time since it was last heard, or -1 if it has not been since this node started
      * @param durableIndex known only to a leader; otherwise 0
+     * @param counts it is in touch, verified and has a working disk, so it can be part of a majority
      */
-    public record Peer(int id, long silentNs, long durableIndex) {}
+    public record Peer(int id, long silentNs, long durableIndex, boolean counts) {}
 }

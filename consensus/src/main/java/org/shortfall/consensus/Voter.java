@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** The parts of a voter that last for its whole boot, and that every role works with. */
 record Voter(
@@ -27,19 +28,28 @@ record Voter(
             Settings settings, DiskState found, StartState start, RandomGenerator random, Host host, long nowNs) {
         Quorum quorum = new Quorum(settings.priorities().size());
         AwakeClock clock = new AwakeClock(nowNs);
-        EntryLog log = new EntryLog(start, settings);
+        EntryLog log = start.toLog(settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
-        disk.setFences(fold.fences());
+        Fences stored = fold.fences();
+        Invariant.check(
+                quorum.hasWitnesses() || !start.isOfNineVoters(), "a disk of nine voters would be used among three");
+        Fences fences = stored != null && quorum.hasWitnesses() ? Fences.forNine(stored) : stored;
+        disk.setFences(fences);
         Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
         if (found == DiskState.UNTRACED) {
             standing.markUntraced();
+        }
+        if (Quorum.isWitness(settings.self())) {
+            standing.becomeWitness();
         }
         if (fold.needsReset()) {
             disk.reset(log.lastIndex() + 1);
         }
         long boot = random.nextLong();
-        Fencing fencing = new Fencing(settings.self(), boot, standing, disk, log, fold.fences());
+        Fencing fencing = quorum.hasWitnesses()
+                ? new FencingOfNine(settings.self(), boot, standing, disk, log, fences)
+                : new FencingOfThree(settings.self(), boot, standing, disk, log, fences);
         List<Link> links = new ArrayList<>();
         Partnership partnership = new Partnership(links, standing, log, host, settings.pairAfterNs());
         for (int peer : quorum.peersOf(settings.self())) {
@@ -65,6 +75,10 @@ record Voter(
         return settings.self();
     }
 
+    boolean isWitness() {
+        return Quorum.isWitness(self());
+    }
+
     Link link(int peer) {
         for (Link link : links) {
             if (link.peer() == peer) {
@@ -79,6 +93,14 @@ record Voter(
         Map<Integer, Trust> trusts = new HashMap<>();
         links.stream().filter(chosen).forEach(link -> trusts.put(link.peer(), link.peerTrust()));
         return trusts;
+    }
+
+    String namesOf(Predicate<Link> which) {
+        String names = links.stream()
+                .filter(which)
+                .map(link -> host.nameOf(link.peer()))
+                .collect(Collectors.joining(" and "));
+        return names.isEmpty() ? "another member" : names;
     }
 
     void giveUpHistory() {

@@ -3,8 +3,6 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.Sequencer.NOBODY;
 
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a voter's state into words. */
@@ -19,8 +17,8 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                 role(),
                 standing.term(),
                 roles.leader(),
-                voter.partnership().partner(),
-                voter.partnership().isPaired(),
+                isOfNine() ? sites().partner() : voter.partnership().partner(),
+                isOfNine() ? sites().isPaired() : voter.partnership().isPaired(),
                 standing.verified()
                         && standing.repairIsDurable()
                         && !standing.logIsFull()
@@ -52,7 +50,8 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         return new Status.Peer(
                 link.peer(),
                 link.everHeard() ? link.silentNs() : -1,
-                leadership == null ? 0 : leadership.follower(link.peer()).durableIndex());
+                leadership == null ? 0 : leadership.follower(link.peer()).durableIndex(),
+                link.isVerifiedAndInTouch());
     }
 
     private @Nullable String waitingFor() {
@@ -63,17 +62,19 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (voter.standing().logIsFull()) {
             return "a snapshot of its own to be written: its log is full";
         }
-        String missingPartner = whyThePairWaits();
+        String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
         if (missingPartner != null) {
             return missingPartner;
         }
         if (voter.links().stream().anyMatch(link -> voter.fencing().isOfOtherHistory(link.peer()))
                 && !voter.standing().verified()) {
             return "an operator: this disk and that of %s have been through different recoveries. Start the node whose disk was given up with an empty folder"
-                    .formatted(members(link -> voter.fencing().isOfOtherHistory(link.peer())));
+                    .formatted(voter.namesOf(link -> voter.fencing().isOfOtherHistory(link.peer())));
         }
-        if (!voter.standing().floorKnown()) {
-            return members(link -> !link.everHeard() || !voter.fencing().isConfirmedBy(link.peer()))
+        if (!voter.standing().floorKnown() && isOfNine()) {
+            return sites().whyNoFloor();
+        } else if (!voter.standing().floorKnown()) {
+            return voter.namesOf(link -> !link.everHeard() || !voter.fencing().isConfirmedBy(link.peer()))
                     + ": after a start this node must hear from both other members, or from a partner that kept running; "
                     + OVERRIDE;
         }
@@ -90,9 +91,11 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (roles.leader() == NOBODY) {
             return whyNoLeader();
         }
-        if (roles.leadership() != null && !hearsVerifiedPeer()) {
+        if (roles.leadership() != null && isOfNine() && sites().whyNothingIsSaved() != null) {
+            return sites().whyNothingIsSaved();
+        } else if (roles.leadership() != null && !hearsVerifiedPeer()) {
             return "a verified follower: nothing can be saved until one has caught up, or "
-                    + members(link -> !link.audible()) + " can be heard";
+                    + voter.namesOf(link -> !link.audible()) + " can be heard";
         }
         return caughtUp() ? null : "the entries that it missed: it is catching up with the leader";
     }
@@ -120,7 +123,7 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
 
     private String whyNoLeader() {
         List<Link> links = voter.links();
-        if (links.stream().noneMatch(Link::audible)) {
+        if (!isOfNine() && links.stream().noneMatch(Link::audible)) {
             return "either other member: this node is cut off from both";
         }
         if (voter.standing().awaitsFirstState() && voter.standing().verified()) {
@@ -134,18 +137,22 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         long damaged =
                 links.stream().filter(link -> link.peerTrust() == Trust.DAMAGED).count()
                         + (voter.standing().trust() == Trust.DAMAGED ? 1 : 0);
-        if (damaged >= 2) {
+        if (!isOfNine() && damaged >= 2) {
             return "an operator: two or more disks are empty or damaged, so saved entries may be lost";
         }
         if (roles.awaitsFounding()) {
-            return "its parent shard to record that this one begins, which takes two of this one's nodes";
+            return "its parent shard to record that this one begins, which takes "
+                    + (isOfNine() ? "this one's voters at all three sites" : "two of this one's nodes");
+        }
+        if (isOfNine()) {
+            return sites().whyNoLeader();
         }
         if (links.stream().allMatch(Link::audible)
                 || links.stream().anyMatch(this::isVouchedPair)
                 || (voter.standing().verified() && hearsVerifiedPeer())) {
             return "an election, or word from the leader";
         }
-        return members(link -> !link.audible()) + ": a member has restarted, so an election needs all three; "
+        return voter.namesOf(link -> !link.audible()) + ": a member has restarted, so an election needs all three; "
                 + OVERRIDE;
     }
 
@@ -158,11 +165,11 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         return voter.links().stream().anyMatch(link -> link.audible() && link.peerTrust() == Trust.VERIFIED);
     }
 
-    private String members(Predicate<Link> which) {
-        String names = voter.links().stream()
-                .filter(which)
-                .map(link -> voter.host().nameOf(link.peer()))
-                .collect(Collectors.joining(" and "));
-        return names.isEmpty() ? "another member" : names;
+    private SiteStatus sites() {
+        return new SiteStatus(voter, roles.sites());
+    }
+
+    private boolean isOfNine() {
+        return voter.quorum().hasWitnesses();
     }
 }

@@ -62,6 +62,14 @@ final class WireReader {
         return value;
     }
 
+    int numberBelow(int limit) {
+        long number = number();
+        if (number >= limit) {
+            throw malformed(number + " is not below " + limit);
+        }
+        return (int) number;
+    }
+
     boolean hasMore() {
         return buffer.hasRemaining();
     }

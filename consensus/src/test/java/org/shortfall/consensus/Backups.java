@@ -8,12 +8,13 @@ import java.util.SplittableRandom;
 final class Backups {
     private final SimCluster cluster;
     private final SplittableRandom random;
-    private final List<List<SimDisk>> copies = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    private final List<List<SimDisk>> copies = new ArrayList<>();
 
     Backups(SimCluster cluster) {
         this.cluster = cluster;
         this.random = cluster.random.split();
-        for (int id = 0; id < 3; id++) {
+        for (int id = 0; id < cluster.disks.length; id++) {
+            copies.add(new ArrayList<>());
             take(id);
         }
     }

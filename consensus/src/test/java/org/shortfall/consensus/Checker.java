@@ -2,6 +2,7 @@ package org.shortfall.consensus;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,13 @@ final class Checker {
 
     private long commitIndex;
 
+    private final long[] snapshotIndexes = new long[3];
+    private final int majority;
+
+    Checker(int majority) {
+        this.majority = majority;
+    }
+
     void leads(int node, long term) {
         require(leaders.put(term, node) == null, "a term was led twice");
         terms.add(term);
@@ -36,6 +44,17 @@ final class Checker {
         }
     }
 
+    /** A replica has stored a snapshot, or a witness a start for its log. */
+    void stored(int node, long index) {
+        if (Quorum.isWitness(node)) {
+            require(
+                    Arrays.stream(snapshotIndexes).filter(each -> each >= index).count() >= 2,
+                    "a witness lacks entries that two replicas have no snapshot of");
+        } else {
+            snapshotIndexes[node] = Math.max(snapshotIndexes[node], index);
+        }
+    }
+
     void committed(long index, long nowNs) {
         if (index > commitIndex) {
             commitIndex = index;
@@ -45,7 +64,7 @@ final class Checker {
 
     void applied(Entry entry, long stateHash) {
         int disks = Integer.bitCount(syncedAt.getOrDefault(new LogEnd(entry.term(), entry.index()), 0));
-        require(disks >= 2, "an entry was committed before two disks had synced it");
+        require(disks >= majority, "an entry was committed before a majority of disks had synced it");
         reached(entry.index(), stateHash);
     }
 

@@ -1,7 +1,10 @@
 package org.shortfall.consensus;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.shortfall.consensus.Message.Hello;
 
@@ -9,8 +12,9 @@ import org.shortfall.consensus.Message.Hello;
 final class ScriptedPeers implements Host {
     final Sequencer sequencer;
 
-    private final Hello[] greetings = new Hello[3];
-    private final long[] toldDurable = new long[3];
+    private final Hello[] greetings = new Hello[Quorum.NINE];
+    private final long[] toldDurable = new long[Quorum.NINE];
+    private final Map<Integer, List<Message>> sent = new HashMap<>();
     private long lastWrite;
     private long nowNs;
 
@@ -27,11 +31,15 @@ final class ScriptedPeers implements Host {
 
     /** Starts A, which has yet to meet its peers. */
     ScriptedPeers(LogRecord... records) {
+        this(SimCluster.PRIORITIES, records);
+    }
+
+    ScriptedPeers(List<Integer> priorities, LogRecord... records) {
         StartState start = new StartState(Snapshot.NONE);
         for (LogRecord record : records) {
             start.accept(ByteBuffer.wrap(record.encode()));
         }
-        Settings settings = Settings.of(SimCluster.A, SimCluster.PRIORITIES);
+        Settings settings = Settings.of(SimCluster.A, priorities);
         sequencer = new Sequencer(settings, DiskState.INTACT, start, new SplittableRandom(0), this, nowNs);
         sequencer.tick(nowNs);
     }
@@ -51,6 +59,10 @@ final class ScriptedPeers implements Host {
     void restart(int peer) {
         Hello hello = new Hello(peer + 10, 0, greetings[peer].nonce(), true, Trust.UNVERIFIED, false, PairState.NONE);
         sequencer.onMessage(peer, ByteBuffer.wrap(WireWriter.join(new Envelope(0, 0, hello).encode())), ++nowNs);
+    }
+
+    <T extends Message> List<T> sentTo(int peer, Class<T> kind) {
+        return sent.get(peer).stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
     long toldDurableIndex(int peer) {
@@ -85,7 +97,10 @@ final class ScriptedPeers implements Host {
 
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
-        switch (Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message()) {
+        Message message =
+                Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message();
+        sent.computeIfAbsent(to, _ -> new ArrayList<>()).add(message);
+        switch (message) {
             case Hello hello -> greetings[to] = hello;
             case Message.Heartbeat heartbeat ->
                 toldDurable[to] = heartbeat.notice().durableIndex();

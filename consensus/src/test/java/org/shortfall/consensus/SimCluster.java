@@ -11,9 +11,10 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Three voters on one seeded thread. A and B are the metro pair, and C is far away. */
+/** Three or nine voters on one seeded thread. A and B are the metro pair, and C is far away. */
 final class SimCluster {
     static final int A = 0;
     static final int B = 1;
@@ -21,11 +22,12 @@ final class SimCluster {
     static final List<Integer> PRIORITIES = List.of(1, 1, 0);
 
     final Timeline time = new Timeline();
-    final Checker checker = new Checker();
+    final Checker checker;
     final SplittableRandom random;
     final SimNetwork network;
-    final SimDisk[] disks = {new SimDisk(), new SimDisk(), new SimDisk()};
-    IntFunction<Settings> settings = id -> Settings.of(id, PRIORITIES);
+    final SimDisk[] disks;
+    final List<Integer> priorities;
+    IntFunction<Settings> settings;
     /** Null unless the shard is a forked one. */
     SimParent parent;
 
@@ -40,24 +42,35 @@ final class SimCluster {
     int snapshotBytes = 20_000;
     int payloadBytes = 16;
 
-    private final SimNode[] nodes = new SimNode[3];
+    private final SimNode[] nodes;
     private long proposals;
     private long loadGeneration;
 
     SimCluster(long seed) {
+        this(seed, 3);
+    }
+
+    SimCluster(long seed, int voters) {
+        nodes = new SimNode[voters];
+        disks = Stream.generate(SimDisk::new).limit(voters).toArray(SimDisk[]::new);
+        priorities = IntStream.range(0, voters)
+                .mapToObj(id -> id < 3 ? PRIORITIES.get(id) : 0)
+                .toList();
+        settings = id -> Settings.of(id, priorities);
+        checker = new Checker(voters / 2 + 1);
         random = new SplittableRandom(seed);
         network = new SimNetwork(time, random.split());
     }
 
     /** Bounds and a wait for the pair so small that every one of them is reached within a short run. */
     SimCluster withSmallBounds() {
-        settings = id -> new Settings(id, PRIORITIES, 8_000, 16_000, 100_000, 2_000, 200_000, 500 * MS);
+        settings = id -> new Settings(id, priorities, 8_000, 16_000, 100_000, 2_000, 200_000, 500 * MS);
         entriesPerSnapshot = 100;
         return this;
     }
 
     SimCluster started() {
-        start(A, B, C);
+        start(IntStream.range(0, nodes.length).toArray());
         awaitHealthy();
         return this;
     }

@@ -54,7 +54,10 @@ final class SimDisk {
     }
 
     StartState read() {
-        StartState start = new StartState(latestSnapshot());
+        return readInto(new StartState(latestSnapshot()));
+    }
+
+    StartState readInto(StartState start) {
         records.forEach(write -> start.accept(ByteBuffer.wrap(write.record())));
         return start;
     }

@@ -15,16 +15,16 @@ final class SimNetwork {
 
     long longestDelayNs = 300 * MS;
     long bulkBytesPerSecond = 1_000_000_000;
-    final long[][] sentBytes = new long[3][3];
+    final long[][] sentBytes = new long[Quorum.NINE][Quorum.NINE];
 
     /** The site whose urgent messages alone get out. */
     int dropsBulkFrom = -1;
 
     private final Timeline time;
     private final SplittableRandom random;
-    private final boolean[][] cut = new boolean[3][3];
-    private final long[][] busyUntilNs = new long[3][3];
-    private final long[][] lastBulkArrivalNs = new long[3][3];
+    private final boolean[][] cut = new boolean[Quorum.NINE][Quorum.NINE];
+    private final long[][] busyUntilNs = new long[Quorum.NINE][Quorum.NINE];
+    private final long[][] lastBulkArrivalNs = new long[Quorum.NINE][Quorum.NINE];
 
     SimNetwork(Timeline time, SplittableRandom random) {
         this.time = time;
@@ -59,8 +59,13 @@ final class SimNetwork {
     }
 
     void isolate(int site) {
-        cut(site, (site + 1) % 3);
-        cut(site, (site + 2) % 3);
+        for (int inside = site; inside < Quorum.NINE; inside += 3) {
+            for (int other = 0; other < Quorum.NINE; other++) {
+                if (other % 3 != site) {
+                    cut(inside, other);
+                }
+            }
+        }
     }
 
     void heal() {
@@ -70,7 +75,10 @@ final class SimNetwork {
     }
 
     private long oneWayNs(int from, int to) {
-        boolean far = from == 2 || to == 2;
+        if (from % 3 == to % 3) {
+            return MS / 10 + random.nextLong(MS / 10);
+        }
+        boolean far = from % 3 == 2 || to % 3 == 2;
         return far ? 35 * MS / 2 + random.nextLong(3 * MS / 2) : MS + random.nextLong(MS / 4);
     }
 }

@@ -30,6 +30,7 @@ final class SimNode implements Host {
     long stateHash;
     long confirmedReads;
     long installedSnapshots;
+    long entryReads;
     boolean snapshotsHang;
     long longestProgressGapNs;
     double badTransfers;
@@ -67,7 +68,9 @@ final class SimNode implements Host {
         sequencer = new Sequencer(
                 cluster.settings.apply(id),
                 disk.found,
-                disk.read(),
+                isWitness()
+                        ? disk.readInto(new StartState(disk.latestSnapshot(), cluster.settings.apply(id)))
+                        : disk.read(),
                 cluster.luck.apply(random.split()),
                 this,
                 clockNs());
@@ -75,7 +78,7 @@ final class SimNode implements Host {
             sequencer.beginFencing();
         }
         later(0, () -> {});
-        if (cluster.parent != null) {
+        if (cluster.parent != null && !isWitness()) {
             review(new Founding(sequencer, task -> later(0, task), clockNs()));
         }
     }
@@ -153,6 +156,14 @@ final class SimNode implements Host {
         for (Entry entry; applying && (entry = sequencer.nextCommitted()) != null; ) {
             apply(entry);
         }
+        if (isWitness()) {
+            appliedIndex = Math.max(appliedIndex, sequencer.commitIndex());
+        }
+        Snapshot start = isWitness() ? sequencer.laterLogStart() : null;
+        if (start != null && start.index() > snapshotStartedIndex) {
+            snapshotStartedIndex = start.index();
+            store(start, new byte[0]);
+        }
     }
 
     @Override
@@ -196,10 +207,23 @@ final class SimNode implements Host {
 
     @Override
     public void readChunk(ChunkRead read) {
+        require(!isWitness(), "a witness was asked for a snapshot");
         SimDisk.File file = disk.snapshots.get(read.snapshot().index());
         require(file != null, "a snapshot was read after the sequencer had released it");
         int from = (int) read.offset();
         later(MS / 4, () -> sequencer.onChunkRead(read, Arrays.copyOfRange(file.bytes(), from, from + read.length())));
+    }
+
+    @Override
+    public void readEntries(EntryRead read) {
+        entryReads++;
+        disk.records.stream()
+                .takeWhile(_ -> !read.isComplete())
+                .forEach(write -> read.accept(ByteBuffer.wrap(write.record())));
+        require(
+                read.isComplete() || read.afterIndex() < disk.latestSnapshot().index(),
+                "an evicted entry is not on the disk");
+        later(MS / 4, () -> sequencer.onEntriesRead(read));
     }
 
     @Override
@@ -215,12 +239,15 @@ final class SimNode implements Host {
     @Override
     public void installSnapshot(Snapshot snapshot) {
         SimDisk.File file = new SimDisk.File(snapshot, incoming.toByteArray());
-        require(file.bytes().length == snapshot.sizeBytes(), "an unfinished snapshot would be installed");
+        require(
+                isWitness() || file.bytes().length == snapshot.sizeBytes(),
+                "an unfinished snapshot would be installed");
         if (random.nextDouble() < badTransfers) {
             later(MS, () -> sequencer.onSnapshotRejected(snapshot));
             return;
         }
         later(5 * MS, () -> {
+            cluster.checker.stored(id, snapshot.index());
             disk.snapshots.put(snapshot.index(), file);
             later(5 * MS, () -> {
                 require(snapshot.index() > appliedIndex, "a snapshot would take the state machine back");
@@ -311,8 +338,18 @@ final class SimNode implements Host {
         byte[] bytes = ByteBuffer.allocate(cluster.snapshotBytes)
                 .putLong(cluster.snapshotBytes - Long.BYTES, stateHash)
                 .array();
-        Snapshot snapshot = new Snapshot(last.index(), last.term(), 2 * last.index(), bytes.length);
+        Snapshot snapshot =
+                new Snapshot(last.index(), last.term(), 2 * last.index(), bytes.length, sequencer.modeAt(last.index()));
+        store(snapshot, bytes);
+    }
+
+    private boolean isWitness() {
+        return Quorum.isWitness(id);
+    }
+
+    private void store(Snapshot snapshot, byte[] bytes) {
         later(3 * MS, () -> {
+            cluster.checker.stored(id, snapshot.index());
             disk.snapshots.put(snapshot.index(), new SimDisk.File(snapshot, bytes));
             sequencer.compact(snapshot);
             disk.snapshots.headMap(sequencer.oldestSnapshotInUse()).clear();
@@ -324,6 +361,9 @@ final class SimNode implements Host {
     private void load(SimDisk.File file) {
         appliedIndex = file.snapshot().index();
         snapshotStartedIndex = appliedIndex;
+        if (isWitness()) {
+            return;
+        }
         stateHash = ByteBuffer.wrap(file.bytes()).getLong(file.bytes().length - Long.BYTES);
         cluster.checker.reached(appliedIndex, stateHash);
     }

@@ -54,7 +54,7 @@ class SimulationTest {
         return cluster;
     }
 
-    private static void checkServes(SimCluster cluster) {
+    static void checkServes(SimCluster cluster) {
         long goal = cluster.checker.commitIndex() + 5;
         cluster.liveNodes().forEach(SimNode::read);
         cluster.startLoad(5 * MS);
