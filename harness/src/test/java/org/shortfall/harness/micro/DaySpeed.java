@@ -220,6 +220,8 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
     }
 
     private void prepare() {
+        // The snapshot remembers the ids of the requests that loaded it.
+        requests = Integer.MAX_VALUE;
         WorkloadInstruments instruments = workload.instruments();
         List<Mentions> images = IntStream.range(0, instruments.feeds())
                 .mapToObj(feed -> new Mentions(
@@ -236,6 +238,7 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
         }
         load(terms.expiryDates(LocalDate.ofEpochDay(NOON_NS / Times.NS_PER_DAY), NOON_NS).stream());
         load(terms.splits(NOON_NS + terms.eventNs(), NOON_NS).stream());
+        System.gc();
     }
 
     private void load(Stream<? extends Input> inputs) {

@@ -1,15 +1,14 @@
 package org.shortfall.margin.engine;
 
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.nets.NetPrefetcher;
-import org.shortfall.margin.rules.Membership;
 import org.shortfall.margin.rules.Stresses;
 import org.shortfall.margin.rules.Terms;
 
 /**
  * Takes positions out of their nets before a change that the nets' records depend on. The next round puts them back under the new terms.
- * Most changes of rates move no position, as they change only the sheet's rows. Each method is called before the book's market changes.
+ * Most changes of rates move no position, as they change only the sheet's rows. Nor does a new group: the round moves whole nets.
+ * Each method is called before the book's market changes.
  */
 final class TermChanges {
     private final Engine engine;
@@ -26,18 +25,13 @@ final class TermChanges {
         }
         Terms old = instruments.isDefined(instrument) ? instruments.terms(instrument) : null;
         if (old == null) {
-            engine.waiting.cover(instrument, false);
-            engine.waiting.cover(instrument, true);
+            engine.waiting.cover(instrument);
         } else if (!isNettedAlike(old, terms)) {
             engine.withOptions(instrument).forEachInt(this::lift);
         } else if (old.liquidQuantity() != terms.liquidQuantity()
                 || Stresses.hasNoLoanValue(old, true) != Stresses.hasNoLoanValue(terms, true)) {
             lift(instrument);
         }
-        if (old != null) {
-            liftIfRegrouped(old.namedClass(instrument), instrument, old, terms);
-        }
-        liftIfRegrouped(terms.namedClass(instrument), instrument, old, terms);
     }
 
     /** An account counts its uses of overridden marks as its positions open and close. */
@@ -76,40 +70,20 @@ final class TermChanges {
                 && one.risk().spreadMargin() == other.risk().spreadMargin();
     }
 
-    private void liftIfRegrouped(int riskClass, int instrument, @Nullable Terms old, Terms terms) {
-        Membership standing = instruments.groupOf(riskClass);
-        Membership withdrawn = old != null && old.namedClass(instrument) == riskClass ? Membership.statedBy(old) : null;
-        Membership stated = terms.namedClass(instrument) == riskClass ? Membership.statedBy(terms) : null;
-        boolean mayFall = withdrawn != null && withdrawn.equals(standing) && !withdrawn.equals(stated);
-        if (mayFall || (stated != null && (standing == null || stated.compareTo(standing) < 0))) {
-            instruments
-                    .namedIn(riskClass)
-                    .forEachInt(named -> engine.withOptions(named).forEachInt(each -> lift(each, true)));
-        }
-    }
-
     private void lift(int instrument) {
-        lift(instrument, false);
-        lift(instrument, true);
-    }
-
-    /** Lifts only the positions of one method. A group means nothing under the rules. */
-    private void lift(int instrument, boolean isPortfolio) {
-        if (engine.waiting.covers(instrument, isPortfolio)) {
+        if (engine.waiting.covers(instrument)) {
             return;
         }
-        int[] holders = engine.possibleHolders(instrument)
-                .filter(account -> engine.summaries.isPortfolio(account) == isPortfolio)
-                .toArray();
+        int[] holders = engine.possibleHolders(instrument).toArray();
         for (int from = 0; from < holders.length; from += NetPrefetcher.MOST) {
             int to = Math.min(holders.length, from + NetPrefetcher.MOST);
             int first = from;
             engine.prefetchPositions(to - from, i -> (long) holders[first + i] << Integer.SIZE | instrument);
             for (int i = from; i < to; i++) {
-                engine.waiting.addLifted(
+                engine.waiting.add(
                         holders[i], instrument, engine.followed(holders[i]).remove(instrument));
             }
         }
-        engine.waiting.cover(instrument, isPortfolio);
+        engine.waiting.cover(instrument);
     }
 }

@@ -1,11 +1,12 @@
 package org.shortfall.margin.engine;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.accounts.Lots;
 import org.shortfall.margin.nets.NetPrefetcher;
 import org.shortfall.model.Quantity;
@@ -15,92 +16,59 @@ import org.shortfall.model.Quantity;
  * next round.
  */
 final class WaitingPositions {
-    private final BitSet ofRules = new BitSet();
-    private final BitSet ofPortfolio = new BitSet();
+    private final BitSet covered = new BitSet();
 
-    /** The positions that were taken out of the nets: each account above its instrument, and then its millionths. */
-    private LongArrayList lifted = new LongArrayList();
+    /** Millionths, by account above instrument. A position that has been closed is not here, as its instrument's id may be reused. */
+    private Long2LongHashMap narrow = new Long2LongHashMap(0);
+    /** The positions that are too large for that. */
+    private Map<Long, BigDecimal> wide = new HashMap<>();
 
-    /** The changes since then, and positions that do not fit a long. */
-    private Map<Integer, Map<Integer, BigDecimal>> byAccount = new HashMap<>();
-
-    /** Whether accounts of this method have their positions in the instrument here. */
-    boolean covers(int instrument, boolean isPortfolio) {
-        return (isPortfolio ? ofPortfolio : ofRules).get(instrument);
+    /** Whether the positions in the instrument are here. */
+    boolean covers(int instrument) {
+        return covered.get(instrument);
     }
 
-    /** For an instrument in which the nets of this method have no position. */
-    void cover(int instrument, boolean isPortfolio) {
-        (isPortfolio ? ofPortfolio : ofRules).set(instrument);
-    }
-
-    /** For a position that has just been taken out of the nets. */
-    void addLifted(int account, int instrument, BigDecimal quantity) {
-        long millionths = Lots.narrow(quantity);
-        if (millionths == Lots.WIDE) {
-            add(account, instrument, quantity);
-        } else if (millionths != 0) {
-            lifted.addLong((long) account << Integer.SIZE | instrument);
-            lifted.addLong(millionths);
-        }
+    /** For an instrument in which the nets have no position. */
+    void cover(int instrument) {
+        covered.set(instrument);
     }
 
     void add(int account, int instrument, BigDecimal quantity) {
-        if (quantity.signum() != 0) {
-            byAccount
-                    .computeIfAbsent(account, _ -> new HashMap<>())
-                    .merge(instrument, quantity, WaitingPositions::sumUnlessZero);
+        long key = (long) account << Integer.SIZE | instrument;
+        BigDecimal large = wide.isEmpty() ? null : wide.remove(key);
+        BigDecimal sum = quantity.add(large == null ? Quantity.toBigDecimal(narrow.remove(key)) : large);
+        long millionths = Lots.narrow(sum);
+        if (millionths == Lots.WIDE) {
+            wide.put(key, sum);
+        } else if (millionths != 0) {
+            narrow.put(key, millionths);
         }
     }
 
-    private static @Nullable BigDecimal sumUnlessZero(BigDecimal one, BigDecimal other) {
-        BigDecimal sum = one.add(other);
-        return sum.signum() == 0 ? null : sum;
-    }
-
-    void forget(int account) {
-        // No account is followed again before the release, so the engine ignores its lifted positions.
-        byAccount.remove(account);
-    }
-
-    /** Covers nothing any more, and then puts every position back. */
+    /** Covers nothing any more, and then puts every position back. The engine ignores those of an account that it has forgotten since. */
     void release(Engine engine) {
-        ofRules.clear();
-        ofPortfolio.clear();
-        if (!lifted.isEmpty()) {
-            mergeLiftedWithChanges();
-            for (int from = 0; from < lifted.size(); from += 2 * NetPrefetcher.MOST) {
-                putBack(engine, from, Math.min(lifted.size(), from + 2 * NetPrefetcher.MOST));
+        covered.clear();
+        if (!narrow.isEmpty()) {
+            LongArrayList keys = new LongArrayList();
+            narrow.forEachLong((key, _) -> keys.addLong(key));
+            // By account, so that a net's legs go back together.
+            long[] sorted = keys.toLongArray();
+            Arrays.sort(sorted);
+            for (int from = 0; from < sorted.length; from += NetPrefetcher.MOST) {
+                putBack(engine, sorted, from, Math.min(sorted.length, from + NetPrefetcher.MOST));
             }
-            lifted = new LongArrayList();
+            narrow = new Long2LongHashMap(0);
         }
-        if (!byAccount.isEmpty()) {
-            byAccount.forEach((account, positions) ->
-                    positions.forEach((instrument, quantity) -> engine.lotChanged(account, instrument, quantity)));
-            byAccount = new HashMap<>();
-        }
-    }
-
-    /** A lifted position that has since been closed must not go back, as its instrument's id may by now mean something else. */
-    private void mergeLiftedWithChanges() {
-        for (int at = lifted.size() - 2; at >= 0 && !byAccount.isEmpty(); at -= 2) {
-            int instrument = (int) lifted.getLong(at);
-            if (byAccount.getOrDefault(accountAt(at), Map.of()).containsKey(instrument)) {
-                add(accountAt(at), instrument, Quantity.toBigDecimal(lifted.getLong(at + 1)));
-                lifted.fastUnorderedRemove(at + 1);
-                lifted.fastUnorderedRemove(at);
-            }
+        if (!wide.isEmpty()) {
+            wide.forEach((key, quantity) -> engine.lotChanged((int) (key >> Integer.SIZE), key.intValue(), quantity));
+            wide = new HashMap<>();
         }
     }
 
-    private void putBack(Engine engine, int from, int to) {
-        engine.prefetchPositions((to - from) / 2, i -> lifted.getLong(from + 2 * i));
-        for (int at = from; at < to; at += 2) {
-            engine.lotChanged(accountAt(at), (int) lifted.getLong(at), lifted.getLong(at + 1));
+    private void putBack(Engine engine, long[] keys, int from, int to) {
+        engine.prefetchPositions(to - from, i -> keys[from + i]);
+        for (int i = from; i < to; i++) {
+            engine.lotChanged((int) (keys[i] >> Integer.SIZE), (int) keys[i], narrow.get(keys[i]));
         }
-    }
-
-    private int accountAt(int at) {
-        return (int) (lifted.getLong(at) >> Integer.SIZE);
     }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -133,6 +134,18 @@ final class ExactNets {
             }
         }
         return mayFitAgain;
+    }
+
+    /** The keys of the classes that hold any of these instruments. */
+    LongArrayList classesWithAny(BitSet instruments) {
+        LongArrayList keys = new LongArrayList();
+        for (Net net : nets.values()) {
+            if (NetKey.sort(net.key) == NetKey.CLASS
+                    && net.units.keySet().stream().anyMatch(instruments::get)) {
+                keys.addLong(net.key);
+            }
+        }
+        return keys;
     }
 
     boolean isUpToDate() {

@@ -1,5 +1,6 @@
 package org.shortfall.margin.nets;
 
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.shortfall.margin.accounts.ReadAhead;
 import org.shortfall.margin.sheet.Rows;
@@ -17,6 +18,9 @@ final class GroupedClasses {
     private final Groups groups;
     private final Fetches ofRows = new Fetches(4 * WORDS);
     private final Fetches ofSlots = new Fetches(WORDS + 3);
+    /** The streams of one variant, whose rows are usually in one tile. */
+    private final IntArrayList ofTile = new IntArrayList();
+
     private final long[] scratch = new long[ClassSums.LENGTH];
 
     GroupedClasses(Sheet sheet, Groups groups) {
@@ -24,26 +28,60 @@ final class GroupedClasses {
         this.groups = groups;
     }
 
-    /** Adds a stream's classes to their groups, and lists the keys of those that are too large. */
-    void sweep(long[] words, int from, int to, int width, LongArrayList tooLarge) {
+    /** Adds every class to its group, and lists the keys of those that are too large. */
+    void sweep(Streams streams, LongArrayList tooLarge) {
+        IntArrayList all = streams.ofTile(Streams.AFTER_TILES);
+        for (int i = 0; i < all.size(); i++) {
+            int stream = all.getInt(i);
+            if (streams.form(stream) == Place.GROUPED_CLASS && streams.slab().length(stream) > 0) {
+                ofTile.addInt(stream);
+            }
+            if (!ofTile.isEmpty()
+                    && (i + 1 == all.size() || streams.variant(all.getInt(i + 1)) != streams.variant(stream))) {
+                sweepTile(streams, tooLarge);
+                ofTile.clear();
+            }
+        }
+    }
+
+    private void sweepTile(Streams streams, LongArrayList tooLarge) {
+        Slab slab = streams.slab();
+        long length = 0;
+        for (int i = 0; i < ofTile.size(); i++) {
+            length += slab.length(ofTile.getInt(i));
+        }
+        int first = ofTile.getInt(0);
+        long leg = slab.words()[slab.start(first) + ClassRecords.firstLeg(Place.GROUPED_CLASS, streams.width(first))];
+        boolean hasRows = sheet.prefetchIfDense(sheet.catalogue().tile(sheet.instrumentAt((int) leg)), length);
+        for (int i = 0; i < ofTile.size(); i++) {
+            int stream = ofTile.getInt(i);
+            sweep(slab.words(), slab.start(stream), slab.end(stream), streams.width(stream), hasRows, tooLarge);
+        }
+    }
+
+    private void sweep(long[] words, int from, int to, int width, boolean hasRows, LongArrayList tooLarge) {
         int step = Math.ceilDiv(WORDS, width) * width;
         for (int start = from; start < to; start += step) {
             int end = Math.min(to, start + step);
-            prefetch(words, start, end, width);
+            for (int at = start; at < end; at += width) {
+                Groups.expectResults((int) words[at + 1], ofSlots);
+            }
+            groups.fetchResults(ofSlots);
+            if (!hasRows) {
+                prefetchRows(words, start, end, width);
+            }
             add(words, start, end, width, tooLarge);
         }
     }
 
-    private void prefetch(long[] words, int from, int to, int width) {
+    private void prefetchRows(long[] words, int from, int to, int width) {
         int firstLeg = ClassRecords.firstLeg(Place.GROUPED_CLASS, width);
         for (int at = from; at < to; at += width) {
-            Groups.expectResults((int) words[at + 1], ofSlots);
             for (int leg = at + firstLeg; leg < at + Math.min(width, WORDS); leg++) {
                 ofRows.add((int) words[leg]);
                 ofRows.add((int) words[leg] + ReadAhead.LONGS_PER_LINE);
             }
         }
-        groups.fetchResults(ofSlots);
         ofRows.readFrom(sheet.rows());
     }
 

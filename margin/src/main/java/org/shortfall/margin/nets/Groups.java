@@ -9,6 +9,7 @@ import org.agrona.collections.LongHashSet;
 import org.shortfall.margin.accounts.ReadAhead;
 import org.shortfall.margin.rules.GroupCharge;
 import org.shortfall.margin.sheet.Rows;
+import org.shortfall.margin.sheet.Sheet;
 import org.shortfall.model.Scenarios;
 
 /**
@@ -50,6 +51,8 @@ final class Groups {
     private final IntArrayList freeSlots = new IntArrayList();
     private final BitSet exact = new BitSet();
     private final Int2ObjectHashMap<GroupCharge.QuickOffset> quickOffsets = new Int2ObjectHashMap<>();
+    private long lastOffset;
+    private GroupCharge.QuickOffset lastQuick = GroupCharge.QuickOffset.of(0);
     private long[] results = {};
     private long[] steps = {};
     private int slots;
@@ -60,6 +63,11 @@ final class Groups {
         this.swept = swept;
     }
 
+    /** A slot's results take two whole cache lines. */
+    private static int resultsOf(int slot) {
+        return Sheet.ALIGNMENT + RESULTS * slot;
+    }
+
     /** Counts one more class in a sleeve's group, and returns the group's slot. */
     int join(int sleeve, int group) {
         long key = NetKey.of(sleeve, NetKey.GROUP, group);
@@ -68,12 +76,12 @@ final class Groups {
             slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
             if (STEPS * slots > steps.length) {
                 steps = Arrays.copyOf(steps, STEPS * (slots + slots / 2));
-                results = Arrays.copyOf(results, RESULTS * (slots + slots / 2));
+                results = Arrays.copyOf(results, resultsOf(slots + slots / 2));
             }
-            results[RESULTS * slot + KEY] = key;
+            results[resultsOf(slot) + KEY] = key;
             index.put(key, slot + 1L);
         }
-        results[RESULTS * slot + MEMBERS]++;
+        results[resultsOf(slot) + MEMBERS]++;
         return slot;
     }
 
@@ -84,17 +92,17 @@ final class Groups {
 
     /** For a class whose figures have been taken out. */
     void leave(int slot) {
-        if (--results[RESULTS * slot + MEMBERS] == 0) {
-            index.remove(results[RESULTS * slot + KEY]);
-            overflowed.remove(results[RESULTS * slot + KEY]);
-            Arrays.fill(results, RESULTS * slot, RESULTS * (slot + 1), 0);
+        if (--results[resultsOf(slot) + MEMBERS] == 0) {
+            index.remove(results[resultsOf(slot) + KEY]);
+            overflowed.remove(results[resultsOf(slot) + KEY]);
+            Arrays.fill(results, resultsOf(slot), resultsOf(slot + 1), 0);
             Arrays.fill(steps, STEPS * slot, STEPS * (slot + 1), 0);
             freeSlots.pushInt(slot);
         }
     }
 
     int sleeve(int slot) {
-        return NetKey.sleeve(results[RESULTS * slot + KEY]);
+        return NetKey.sleeve(results[resultsOf(slot) + KEY]);
     }
 
     long[] steps() {
@@ -103,15 +111,15 @@ final class Groups {
 
     void prefetch(int slot) {
         ReadAhead.keep(steps[STEPS * slot]);
-        ReadAhead.keep(results[RESULTS * slot]);
-        ReadAhead.keep(results[RESULTS * slot + RESULTS / 2]);
-        ReadAhead.keep(results[RESULTS * slot + MEMBERS]);
+        ReadAhead.keep(results[resultsOf(slot)]);
+
+        ReadAhead.keep(results[resultsOf(slot) + MEMBERS]);
     }
 
     static void expectResults(int slot, Fetches fetches) {
-        fetches.add(RESULTS * slot);
-        fetches.add(RESULTS * slot + MAGNITUDE / 2);
-        fetches.add(RESULTS * slot + MAGNITUDE);
+        fetches.add(resultsOf(slot));
+
+        fetches.add(resultsOf(slot) + MAGNITUDE);
     }
 
     void fetchResults(Fetches fetches) {
@@ -141,16 +149,16 @@ final class Groups {
     /** The membership is the class's offset above its group's slot. */
     void addClass(long membership, long[] sums, int first, int sign) {
         long[] all = results;
-        int at = RESULTS * (int) membership;
+        int at = resultsOf((int) membership);
         long offset = membership >> 32;
-        GroupCharge.QuickOffset quick = quickOffsets.get((int) offset);
-        if (quick == null) {
-            quick = GroupCharge.QuickOffset.of(offset);
-            quickOffsets.put((int) offset, quick);
+        if (offset != lastOffset) {
+            lastOffset = offset;
+            lastQuick = quickOffsets.computeIfAbsent((int) offset, (int each) -> GroupCharge.QuickOffset.of(each));
         }
-        if (Rows.sizeOf(sums[first + ClassSums.MAGNITUDE]) < quick.exactUnder()) {
+        if (Rows.sizeOf(sums[first + ClassSums.MAGNITUDE]) < lastQuick.exactUnder()) {
+            long fraction = lastQuick.fraction();
             for (int point = 0; point < Scenarios.POINTS; point++) {
-                all[at + point] += sign * GroupCharge.QuickOffset.result(sums[first + point], quick.fraction());
+                all[at + point] += sign * GroupCharge.QuickOffset.result(sums[first + point], fraction);
             }
         } else {
             for (int point = 0; point < Scenarios.POINTS; point++) {
@@ -166,17 +174,17 @@ final class Groups {
     /** Adds the results of a lone stock whose steps would need rounding. */
     void addStock(int slot, long units, long[] rows, int row, long offset, int sign) {
         for (int point = 0; point < Scenarios.POINTS; point++) {
-            results[RESULTS * slot + point] += sign * GroupCharge.result(units * rows[row + point], offset);
+            results[resultsOf(slot) + point] += sign * GroupCharge.result(units * rows[row + point], offset);
         }
     }
 
     void noteOverflow(int slot) {
-        overflowed.add(results[RESULTS * slot + KEY]);
+        overflowed.add(results[resultsOf(slot) + KEY]);
     }
 
     void beginRound() {
         long[] all = results;
-        for (int at = 0; at < RESULTS * slots; at += RESULTS) {
+        for (int at = resultsOf(0); at < resultsOf(slots); at += RESULTS) {
             for (int cell = 0; cell < KEY; cell++) {
                 all[at + cell] = 0;
             }
@@ -185,7 +193,7 @@ final class Groups {
 
     void addAllTo(Sums sums) {
         for (int slot = 0; slot < slots; slot++) {
-            if (results[RESULTS * slot + KEY] != 0) {
+            if (results[resultsOf(slot) + KEY] != 0) {
                 long charge = charge(slot);
                 int sleeve = sleeve(slot);
                 sums.addToSleeve(sleeve, value(slot), charge);
@@ -197,19 +205,19 @@ final class Groups {
     }
 
     private long value(int slot) {
-        return results[RESULTS * slot + VALUE] + steps[STEPS * slot + STEP_VALUE];
+        return results[resultsOf(slot) + VALUE] + steps[STEPS * slot + STEP_VALUE];
     }
 
     /** Zero, and noted for later, if it can't be worked out here. */
     private long charge(int slot) {
-        if (results[RESULTS * slot + MAGNITUDE] + steps[STEPS * slot + STEP_MAGNITUDE] >= Rows.TOO_LARGE) {
+        if (results[resultsOf(slot) + MAGNITUDE] + steps[STEPS * slot + STEP_MAGNITUDE] >= Rows.TOO_LARGE) {
             noteOverflow(slot);
             return 0;
         } else if (exact.get(slot)) {
             exactOutdated.add(slot);
             return 0;
         }
-        int middle = RESULTS * slot + POINTS_EACH_WAY;
+        int middle = resultsOf(slot) + POINTS_EACH_WAY;
         long down = -minimum(slot);
         long up = down;
         for (int step = 1; step <= POINTS_EACH_WAY; step++) {
@@ -220,18 +228,18 @@ final class Groups {
     }
 
     long result(int slot, int point) {
-        return results[RESULTS * slot + point]
+        return results[resultsOf(slot) + point]
                 + (point < POINTS_EACH_WAY
                         ? (POINTS_EACH_WAY - point) * steps[STEPS * slot + STEP_DOWN]
                         : (point - POINTS_EACH_WAY + 1) * steps[STEPS * slot + STEP_UP]);
     }
 
     long minimum(int slot) {
-        return results[RESULTS * slot + MINIMUM];
+        return results[resultsOf(slot) + MINIMUM];
     }
 
     /** Whether it has only long options. Any lone stock has a magnitude. */
     boolean isPaidFor(int slot) {
-        return (results[RESULTS * slot + UNPAID_CLASSES] | steps[STEPS * slot + STEP_MAGNITUDE]) == 0;
+        return (results[resultsOf(slot) + UNPAID_CLASSES] | steps[STEPS * slot + STEP_MAGNITUDE]) == 0;
     }
 }

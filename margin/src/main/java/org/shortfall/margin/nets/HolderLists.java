@@ -3,6 +3,7 @@ package org.shortfall.margin.nets;
 import static org.shortfall.margin.accounts.ReadAhead.keep;
 
 import java.math.BigDecimal;
+import java.util.function.LongConsumer;
 import org.shortfall.margin.rules.Mixed;
 import org.shortfall.margin.sheet.Catalogue;
 import org.shortfall.margin.sheet.Rows;
@@ -162,6 +163,11 @@ final class HolderLists {
         post(holder, rows, row, sign);
         totals.addParts(Totals.equityCell(sleeveOf(holder)), parts, valueOf(holder, rows, row));
         totals.addParts(Totals.requirementCell(sleeveOf(holder)), parts, chargeOf(holder, rows, row));
+    }
+
+    void forEachKey(int instrument, LongConsumer visitor) {
+        whole.forEachKey(catalogue.outright(instrument), 1, visitor);
+        fractional.forEachKey(catalogue.outright(instrument), 2, visitor);
     }
 
     void closeHoles() {

@@ -147,6 +147,18 @@ final class NetStore {
         storeExact(key, legsInDecimals());
     }
 
+    /** Moves a net to the form and the group that the catalogue now calls for. */
+    void storeAgain(long key) {
+        long place = index.get(key);
+        if (Place.isWhole(place)) {
+            read(place);
+            remove(key, place);
+            storeLegs(key);
+        } else {
+            put(key, take(key));
+        }
+    }
+
     /** Stores an exact net as a record again, if it now fits one. */
     void retry(long key) {
         store(key, exact.remove(key));

@@ -89,6 +89,9 @@ public final class Revaluation implements TileSweeper {
             store.swept.endPartialRound();
         }
         reviewSizes();
+        if (!sheet.regrouped().isEmpty()) {
+            new Regrouping(sheet, store).run();
+        }
     }
 
     private static void collect(@Nullable Share[] byThread, Sums sums) {

@@ -1,6 +1,7 @@
 package org.shortfall.margin.nets;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -96,6 +97,15 @@ final class Slab {
         blocks[FIELDS * block + LENGTH] = length + width;
         index.put(key, Place.of(form, block, length));
         return start(block) + length;
+    }
+
+    /** Visits the key of each of the block's entries. */
+    void forEachKey(int block, int width, LongConsumer visitor) {
+        for (int offset = 0; offset < length(block); offset += width) {
+            if (words[start(block) + offset] != 0) {
+                visitor.accept(keys.of(block, words[start(block) + offset]));
+            }
+        }
     }
 
     /** Leaves a hole, which {@link #closeHoles} must close before the block is next read as a whole. */

@@ -56,6 +56,10 @@ final class Streams {
         return slab;
     }
 
+    int count() {
+        return shapes.size();
+    }
+
     long[] words() {
         return slab.words();
     }
@@ -75,6 +79,10 @@ final class Streams {
     /** Whether its records' owners have a house multiplier, and so need to know what is exempt from it. */
     boolean countsExempt(int stream) {
         return (shapes.getLong(stream) & 16) != 0;
+    }
+
+    int variant(int stream) {
+        return (int) variantOf(shapes.getLong(stream));
     }
 
     int tile(int stream) {

@@ -35,13 +35,7 @@ final class Sweeper {
 
     /** Adds each class that is in a group to that group. Only the book's own thread may call it. */
     void sweepGroupedClasses() {
-        Slab slab = streams.slab();
-        streams.ofTile(Streams.AFTER_TILES).forEachInt(stream -> {
-            if (streams.form(stream) == Place.GROUPED_CLASS) {
-                groupedClasses.sweep(
-                        slab.words(), slab.start(stream), slab.end(stream), streams.width(stream), tooLarge);
-            }
-        });
+        groupedClasses.sweep(streams, tooLarge);
     }
 
     /** Adds all the tile's other records to the sums, and returns about how many words they have. */

@@ -28,6 +28,10 @@ public final class Totals {
 
     private static final long MOST_KEPT = 1L << 62;
     private static final long PER_CENT = Decimals.ONE / 100;
+    // A house charge on less than this requirement, at less than this rate, fits a long.
+    private static final long MOST_MULTIPLIED = 1L << 54;
+    private static final long MOST_HOUSE_RATE = 100 * Decimals.ONE;
+
     private static final int UNUSED = -1;
 
     private final Int2ObjectHashMap<BigInteger> spilled = new Int2ObjectHashMap<>();
@@ -39,6 +43,11 @@ public final class Totals {
     private int[] exemptCells = new int[0];
     /** The sleeves that have one. This much stays in the cache. */
     private final BitSet withExempt = new BitSet();
+
+    /** For each of those, its account's multiplier less one. */
+    private long[] houseRates = new long[0];
+    /** A bit for each of those, and for the sleeves of their exempt cells. Their own two cells don't give their excess. */
+    private long[] judgedApart = new long[0];
 
     private int[] accounts = new int[0];
     /** A bit for each sleeve whose account the last sweep found in shortfall. */
@@ -67,6 +76,15 @@ public final class Totals {
         int exempt = hasExempt ? requirementCell(open(accounts[sleeve])) : 0;
         exemptCells[sleeve] = exempt;
         withExempt.set(sleeve, hasExempt);
+        setBit(judgedApart, sleeve, hasExempt);
+        if (hasExempt) {
+            setBit(judgedApart, sleeveOf(exempt), true);
+        }
+    }
+
+    /** It counts only while the sleeve {@link #hasExempt}. */
+    public void setHouseMultiplier(int sleeve, long multiplier) {
+        houseRates[sleeve] = multiplier - Decimals.ONE;
     }
 
     public boolean hasExempt(int sleeve) {
@@ -84,6 +102,8 @@ public final class Totals {
             Invariants.check(sleeves < 1 << SLEEVE_BITS, "a worker has under 2^28 balances");
             accounts = Arrays.copyOf(accounts, Math.max(Long.SIZE, 2 * sleeves));
             exemptCells = Arrays.copyOf(exemptCells, accounts.length);
+            houseRates = Arrays.copyOf(houseRates, accounts.length);
+            judgedApart = Arrays.copyOf(judgedApart, accounts.length / Long.SIZE);
             inShortfall = Arrays.copyOf(inShortfall, accounts.length / Long.SIZE);
             cells = Arrays.copyOf(cells, 2 * accounts.length);
         }
@@ -111,6 +131,9 @@ public final class Totals {
         copy.parts = parts == null ? null : parts.clone();
         copy.spilled.putAll(spilled);
         copy.wideSleeves.or(wideSleeves);
+        copy.withExempt.or(withExempt);
+        copy.exemptCells = Arrays.copyOf(exemptCells, withExempt.length());
+        copy.houseRates = Arrays.copyOf(houseRates, withExempt.length());
         return copy;
     }
 
@@ -208,10 +231,32 @@ public final class Totals {
         return Math.floorDiv(cells[equityCell(sleeve)], PER_CENT);
     }
 
-    /** A narrow sleeve's, rounded up, and no less than zero. */
+    /** Whether {@link #equityCents} and {@link #requirementCents} can give the sleeve's figures. */
+    public boolean fitsLongs(int sleeve) {
+        return isNarrow(sleeve) && (!hasExempt(sleeve) || houseChargeFits(sleeve));
+    }
+
+    private boolean houseChargeFits(int sleeve) {
+        int cell = requirementCell(sleeve);
+        int exempt = exemptCells[sleeve];
+        return isNarrow(sleeveOf(exempt))
+                && (Parts.get(parts, cell) | Parts.get(parts, exempt)) == 0
+                && (Math.abs(cells[cell]) | Math.abs(cells[exempt])) < MOST_MULTIPLIED
+                && houseRates[sleeve] < MOST_HOUSE_RATE;
+    }
+
+    /** With any house charge, rounded up, and no less than zero. */
     public long requirementCents(int sleeve) {
         int cell = requirementCell(sleeve);
-        return (Math.max(0, cells[cell] + Long.signum(Parts.get(parts, cell))) + PER_CENT - 1) / PER_CENT;
+        long more = hasExempt(sleeve) ? houseCharge(sleeve) : Long.signum(Parts.get(parts, cell));
+        return (Math.max(0, cells[cell] + more) + PER_CENT - 1) / PER_CENT;
+    }
+
+    /** Rounded up. */
+    private long houseCharge(int sleeve) {
+        long charged = cells[requirementCell(sleeve)] - cells[exemptCells[sleeve]];
+        return charged / Decimals.ONE * houseRates[sleeve]
+                + Math.ceilDiv(charged % Decimals.ONE * houseRates[sleeve], Decimals.ONE);
     }
 
     /** In the currency. */
@@ -225,8 +270,11 @@ public final class Totals {
     }
 
     public void setInShortfall(int sleeve, boolean isInShortfall) {
-        long others = inShortfall[sleeve / Long.SIZE] & ~(1L << sleeve);
-        inShortfall[sleeve / Long.SIZE] = others | (isInShortfall ? 1L << sleeve : 0);
+        setBit(inShortfall, sleeve, isInShortfall);
+    }
+
+    private static void setBit(long[] bits, int sleeve, boolean isSet) {
+        bits[sleeve / Long.SIZE] = (bits[sleeve / Long.SIZE] & ~(1L << sleeve)) | (isSet ? 1L << sleeve : 0);
     }
 
     /**
@@ -237,14 +285,30 @@ public final class Totals {
     public void addDoubtfulAccounts(boolean sinceLastSweep, BitSet doubtful) {
         for (int first = 0; first < sleeves; first += Long.SIZE) {
             long found = doubtfulSleeves(first, sinceLastSweep ? inShortfall[first / Long.SIZE] : 0);
-            for (; found != 0; found &= found - 1) {
+            for (found &= ~judgedApart[first / Long.SIZE]; found != 0; found &= found - 1) {
                 int sleeve = first + Long.numberOfTrailingZeros(found);
                 if (sleeve < sleeves && accounts[sleeve] != UNUSED) {
                     doubtful.set(accounts[sleeve]);
                 }
             }
         }
+        for (int sleeve = withExempt.nextSetBit(0); sleeve >= 0; sleeve = withExempt.nextSetBit(sleeve + 1)) {
+            if (mayHaveLeftItsSide(sleeve, sinceLastSweep && (inShortfall[sleeve / Long.SIZE] >>> sleeve & 1) != 0)) {
+                doubtful.set(accounts[sleeve]);
+            }
+        }
         wideSleeves.stream().forEach(sleeve -> doubtful.set(accounts[sleeve]));
+    }
+
+    /** For a sleeve with a house multiplier. The tolerance covers the rounding to cents, the doubles' error and the parts. */
+    private boolean mayHaveLeftItsSide(int sleeve, boolean wasInShortfall) {
+        double rate = (double) houseRates[sleeve] / Decimals.ONE;
+        double equity = (double) cells[equityCell(sleeve)];
+        double requirement = (double) cells[requirementCell(sleeve)];
+        double exempt = (double) cells[exemptCells[sleeve]];
+        double excess = equity - Math.max(0, requirement + rate * (requirement - exempt));
+        double size = Math.abs(equity) + (1 + Math.abs(rate)) * (Math.abs(requirement) + Math.abs(exempt));
+        return (wasInShortfall ? -excess : excess) <= 3 * PER_CENT + 1e-9 * size;
     }
 
     /** Judges 64 sleeves with no branch, as every epoch looks at them all. */
