@@ -334,7 +334,12 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
     }
 
     public static boolean anySets(Flag flag, List<Reason> reasons) {
-        return reasons.stream().anyMatch(reason -> reason.flag() == flag);
+        for (int i = 0; i < reasons.size(); i++) {
+            if (reasons.get(i).flag() == flag) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The reasons of something whose prices have reached this age since they were given. */

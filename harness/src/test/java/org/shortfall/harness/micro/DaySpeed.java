@@ -74,6 +74,7 @@ import org.shortfall.storage.identities.IdentityStore;
  * Plays one of the benchmark's days, which is the argument, through a ledger and its workers with the whole book. Fills and epochs take
  * turns, so it needs only a few cores. For each second it prints the CPU ms of each kind of work, including the coding of one site's
  * answers. Two builds agree if they print the same hash, which covers those answers and every crossing, with their reasons.
+ * With {@code -Druns=2}, the second run shows the cost once the JVM has compiled the day's code.
  */
 public final class DaySpeed implements LedgerListener, Valuations.Ages {
     private static final long MS = 1_000_000;
@@ -143,11 +144,13 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
     public static void main(String[] args) throws IOException {
         CrashRehearsal.run();
         MarketRehearsal.run();
-        DaySpeed day = new DaySpeed(Day.valueOf(args[0]));
-        day.openBook(Path.of(System.getProperty("book", "book-" + SEED + ".bin")));
-        day.prepare();
-        IntStream.range(0, SECONDS).forEach(day::play);
-        System.out.printf("hash %016x%n", day.hash);
+        for (int run = 0; run < Integer.getInteger("runs", 1); run++) {
+            DaySpeed day = new DaySpeed(Day.valueOf(args[0]));
+            day.openBook(Path.of(System.getProperty("book", "book-" + SEED + ".bin")));
+            day.prepare();
+            IntStream.range(0, SECONDS).forEach(day::play);
+            System.out.printf("hash %016x%n", day.hash);
+        }
     }
 
     private Executor thread(String name) {

@@ -7,13 +7,16 @@ import static org.shortfall.margin.rules.Fixtures.price;
 import static org.shortfall.margin.rules.Fixtures.shares;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.Fixtures;
 import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.margin.rules.Terms;
@@ -25,6 +28,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
 /** Whole accounts whose answers are worked out in the comments. The engine follows each from the start, except under version 1. */
@@ -212,6 +216,26 @@ class WorkedAccountsTest {
             assertThat(charged.charge()).isEqualByComparingTo("250");
         });
         expect("5200.00", "250.00");
+    }
+
+    /** The engine keeps only an account's lowest few doubted marks, so it must find the others as those doubts end. */
+    @Test
+    void anAccountWithVeryManyDoubtedMarksIsFlaggedUntilTheLastDoubtEnds() {
+        List<InstrumentReason> doubts = new ArrayList<>();
+        for (int stock = 0; stock < 200; stock++) {
+            book.defineInstrument(stock, STOCK, price("50"));
+            book.open(ACCOUNT, 0, stock, shares(1));
+            doubts.add(new InstrumentReason(
+                    stock, Reason.of(Reason.Cause.SUSPECT_MARK).withInstrument("S" + stock)));
+        }
+        expect("10000.00", "1500.00");
+        book.raiseDoubts(doubts);
+
+        for (InstrumentReason doubt : doubts) {
+            assertThat(book.value(ACCOUNT).margin().reasons()).startsWith(doubt.reason());
+            book.endDoubts(List.of(doubt));
+            expect("10000.00", "1500.00");
+        }
     }
 
     @Test
