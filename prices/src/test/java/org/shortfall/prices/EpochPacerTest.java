@@ -41,6 +41,21 @@ class EpochPacerTest {
         assertThat(pacer.intervalNs()).isBetween(12 * MS, 26 * MS);
     }
 
+    /** A leader whose disk is full journals nothing, and keeps every epoch that it cuts meanwhile. */
+    @Test
+    void aDayWithoutACommitCutsFewEpochs() {
+        pacer.beginTerm(0);
+        int cuts = 0;
+        for (long nowNs = 0; nowNs < 86_400_000 * MS; nowNs += 5 * MS) {
+            if (pacer.mayCut(nowNs)) {
+                pacer.proposed(nowNs);
+                cuts++;
+            }
+        }
+
+        assertThat(cuts).isLessThan(50);
+    }
+
     private void run(long roundWorkMs, long behindFillsMs, long commitMs) {
         pacer.beginTerm(time.nowNs);
         time.every(MS / 50, () -> {

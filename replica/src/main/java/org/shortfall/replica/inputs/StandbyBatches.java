@@ -23,7 +23,7 @@ final class StandbyBatches {
     private final Set<Key> taken = new HashSet<>();
 
     private List<Submission> held = List.of();
-    private long heldAtNs;
+    private long heldAtNs; private long takenAtNs;
 
     /** The batches travel in one message, so that none can reach the journal without the earlier ones of its connection. */
     static byte[] encode(List<Submission> oldestFirst) {
@@ -48,14 +48,16 @@ final class StandbyBatches {
     /** Returns what a new leader may queue. Batches from an earlier suspicion are dropped, as their callers may have given up. */
     List<Submission> take(long nowNs) {
         List<Submission> recent = nowNs - heldAtNs < Timing.FRESH_NS ? held : List.of();
-        clear();
-        recent.forEach(submission -> taken.add(Key.of(submission)));
+        clear(); takenAtNs = nowNs; recent.forEach(submission -> taken.add(Key.of(submission)));
         return recent;
     }
 
-    /** Whether this is the one expected copy of a batch that {@link #take} has returned. */
-    boolean absorbs(Submission submission) {
-        return !taken.isEmpty() && taken.remove(Key.of(submission));
+    /**
+     * Whether this is the one expected copy of a batch that {@link #take} has returned. A later copy must be journaled, because its
+     * origin may have skipped the first by loading a snapshot.
+     */
+    boolean absorbs(Submission submission, long nowNs) {
+        return nowNs - takenAtNs < Timing.FRESH_NS && taken.remove(Key.of(submission));
     }
 
     void clear() {

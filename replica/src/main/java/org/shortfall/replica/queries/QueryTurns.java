@@ -1,27 +1,27 @@
 package org.shortfall.replica.queries;
+import java.util.Map;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 
 /**
  * Lets only a few heavy queries run at once, which bounds their copies and their memory. Subjects, such as accounts, take
- * turns, and each runs one query at a time. So many calls about one subject delay a call about another by one at most, and
- * never get it refused. Safe on any thread.
+ * turns, and each runs one query at a time. So many calls about one subject delay a call about another by one at most.
+ * Safe on any thread.
  */
 final class QueryTurns {
-    /** For each subject. */
     static final int MOST_WAITING = 64;
 
-    static final int MOST_WAITING_IN_ALL = 16 * MOST_WAITING;
+    private record Waiter(Runnable start, Runnable refuse) {}
 
     private final int mostRunning;
-    private final SequencedMap<String, Queue<Runnable>> bySubject = new LinkedHashMap<>();
+    private final SequencedMap<String, Deque<Waiter>> bySubject = new LinkedHashMap<>();
     private final Set<String> running = new HashSet<>();
     private int waiting;
 
@@ -29,24 +29,37 @@ final class QueryTurns {
         this.mostRunning = mostRunning;
     }
 
-    /** Returns false if too many wait. Otherwise {@code start} runs in its turn, which lasts until {@link #end}. */
-    boolean ask(String subject, Runnable start) {
+    /** Runs {@code start} in the call's turn, which lasts until {@link #end}, or {@code refuse} if too many calls wait. */
+    void ask(String subject, Runnable start, Runnable refuse) {
+        Runnable next;
         synchronized (this) {
-            if (running.size() == mostRunning || !running.add(subject)) {
-                return enqueue(subject, start);
-            }
+            next = running.size() < mostRunning && running.add(subject)
+                    ? start
+                    : enqueue(subject, new Waiter(start, refuse));
         }
-        start.run();
-        return true;
+        next.run();
     }
 
-    private boolean enqueue(String subject, Runnable start) {
-        Queue<Runnable> queue = bySubject.get(subject);
-        if (waiting == MOST_WAITING_IN_ALL || (queue != null && queue.size() == MOST_WAITING)) {
-            return false;
+    /**
+     * Returns the refusal that keeps the queue within its bound. A subject that holds over half of a full queue loses its
+     * newest call, so a flood about one subject gets only its own calls refused.
+     */
+    private Runnable enqueue(String subject, Waiter waiter) {
+        Runnable refusal = () -> {};
+        if (waiting < MOST_WAITING) {
+            waiting++;
+        } else {
+            Optional<Deque<Waiter>> flood = bySubject.entrySet().stream()
+                    .filter(each -> each.getValue().size() > MOST_WAITING / 2 && !each.getKey().equals(subject))
+                    .findAny()
+                    .map(Map.Entry::getValue);
+            if (flood.isEmpty()) {
+                return waiter.refuse;
+            }
+            refusal = flood.get().removeLast().refuse;
         }
-        waiting++;
-        return bySubject.computeIfAbsent(subject, _ -> new ArrayDeque<>()).add(start);
+        bySubject.computeIfAbsent(subject, _ -> new ArrayDeque<>()).add(waiter);
+        return refusal;
     }
 
     void end(String subject) {
@@ -62,8 +75,8 @@ final class QueryTurns {
     }
 
     private Runnable begin(String subject) {
-        Queue<Runnable> queue = Objects.requireNonNull(bySubject.remove(subject));
-        Runnable start = queue.remove();
+        Deque<Waiter> queue = Objects.requireNonNull(bySubject.remove(subject));
+        Runnable start = queue.remove().start;
         if (!queue.isEmpty()) {
             bySubject.put(subject, queue);
         }

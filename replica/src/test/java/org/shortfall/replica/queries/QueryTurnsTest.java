@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class QueryTurnsTest {
     private final QueryTurns turns = new QueryTurns(1);
-    private final List<String> started = new ArrayList<>();
+    private final List<String> started = new ArrayList<>(); private final List<String> refused = new ArrayList<>();
 
     @Test
     void aCallAboutAnotherAccountPassesAllButOneOfAQueue() {
@@ -24,14 +24,14 @@ class QueryTurnsTest {
 
     @Test
     void theQueueIsBoundedAndEveryCallInItRuns() {
-        for (int call = 0; call <= QueryTurns.MOST_WAITING_IN_ALL; call++) {
-            assertThat(ask("A" + call % 30)).isTrue();
+        for (int call = 0; call <= QueryTurns.MOST_WAITING; call++) {
+            assertThat(ask("A" + call % 3)).isTrue();
         }
         assertThat(ask("one too many")).isFalse();
-        for (int call = 0; call <= QueryTurns.MOST_WAITING_IN_ALL; call++) {
+        for (int call = 0; call <= QueryTurns.MOST_WAITING; call++) {
             turns.end(started.getLast());
         }
-        assertThat(started).hasSize(QueryTurns.MOST_WAITING_IN_ALL + 1);
+        assertThat(started).hasSize(QueryTurns.MOST_WAITING + 1);
         assertThat(ask("next")).isTrue();
         assertThat(started).endsWith("next");
     }
@@ -44,12 +44,15 @@ class QueryTurnsTest {
 
         assertThat(ask("large")).isFalse();
         assertThat(ask("small")).isTrue();
+ assertThat(refused).containsExactly("large", "large");
+ for (int call = 0; call <= QueryTurns.MOST_WAITING; call++) { turns.end(started.getLast()); }
+ assertThat(started).hasSize(QueryTurns.MOST_WAITING + 1).containsOnlyOnce("small");
     }
 
     @Test
     void subjectsRunSideBySideButEachOneCallAtATime() {
         QueryTurns two = new QueryTurns(2);
-        List.of("A", "A", "B", "C").forEach(subject -> two.ask(subject, () -> started.add(subject)));
+        List.of("A", "A", "B", "C").forEach(subject -> two.ask(subject, () -> started.add(subject), () -> refused.add(subject)));
         assertThat(started).containsExactly("A", "B");
 
         two.end("B");
@@ -60,6 +63,6 @@ class QueryTurnsTest {
     }
 
     private boolean ask(String subject) {
-        return turns.ask(subject, () -> started.add(subject));
+        int before = refused.size(); turns.ask(subject, () -> started.add(subject), () -> refused.add(subject)); return refused.lastIndexOf(subject) < before;
     }
 }
