@@ -1,5 +1,7 @@
 package org.shortfall.protocol;
 
+import java.nio.ByteBuffer;
+
 /**
  * Records or executions, with the time at which a node took them. An idle shard cuts no epochs, so it has no other way to tell whether
  * a bust or an expiry came before or after a statement's cut-off.
@@ -16,5 +18,11 @@ public record Timed(long timeNs, Body body) implements Body {
     @Override
     public void writeTo(ByteWriter out) {
         body.writeTo(out.u8(TIMED).i64(timeNs));
+    }
+
+    /** An encoded body without its time, which differs between the copies of one batch. */
+    public static ByteBuffer withoutTime(ByteBuffer encoded) {
+        int skipped = encoded.remaining() > Long.BYTES && encoded.get(encoded.position()) == TIMED ? 1 + Long.BYTES : 0;
+        return encoded.slice(encoded.position() + skipped, encoded.remaining() - skipped);
     }
 }

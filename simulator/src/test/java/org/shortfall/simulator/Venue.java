@@ -27,8 +27,9 @@ final class Venue {
     private final int number;
     private final Machine site;
     private final Timeline timeline;
-    private final Map<Integer, Long> batchTimesNs = new HashMap<>();
+    private Map<Integer, Long> batchTimesNs = new HashMap<>();
     private long ageNs;
+    private boolean namesBatches;
     private boolean mayFail;
     private boolean disconnected;
     private int due;
@@ -47,11 +48,18 @@ final class Venue {
         return this;
     }
 
+    /** Numbers its batches from 1, so every such venue uses the same ids. */
+    Venue namingBatches() {
+        namesBatches = true;
+        return this;
+    }
+
     /** Sends this venue's fills again at the given site, with the times that they had. */
     Venue againAt(Machine other) {
         Venue again = new Venue(number, other, timeline);
         again.ageNs = ageNs;
-        again.batchTimesNs.putAll(batchTimesNs);
+        again.namesBatches = namesBatches;
+        again.batchTimesNs = batchTimesNs;
         return again;
     }
 
@@ -101,8 +109,13 @@ final class Venue {
                     return disconnected;
                 }
             };
-            site.call(service ->
-                    service.submit(fills(batch, service.names()), number, InputBatch.NO_BATCH, true, false, reply));
+            site.call(service -> service.submit(
+                    fills(batch, service.names()),
+                    number,
+                    namesBatches ? 1 + batch : InputBatch.NO_BATCH,
+                    true,
+                    false,
+                    reply));
         }
     }
 

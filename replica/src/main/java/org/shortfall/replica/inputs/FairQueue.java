@@ -2,6 +2,7 @@ package org.shortfall.replica.inputs;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -33,6 +34,7 @@ final class FairQueue {
     private final Map<Sender, Line> lines = new HashMap<>();
     private final Turns live = new Turns();
     private final Turns backlog = new Turns();
+    private final BatchCopies copies = new BatchCopies();
     private long sizeBytes;
 
     boolean has(Priority priority) {
@@ -49,6 +51,7 @@ final class FairQueue {
         Line line = lines.computeIfAbsent(new Sender(batch.origin(), submission.connection()), Line::new);
         if (line.byRequest.putIfAbsent(batch.request(), submission) == null) {
             sizeBytes += batch.sizeBytes();
+            copies.add(submission);
             if (line.byRequest.size() == 1) {
                 awaitTurn(line, 0);
             }
@@ -60,7 +63,7 @@ final class FairQueue {
         Line line = turns.lines.remove();
         InputBatch batch = line.byRequest.pollFirstEntry().getValue().batch();
         turns.leastServedBytes = line.servedBytes;
-        sizeBytes -= batch.sizeBytes();
+        onRemoved(batch);
         awaitTurnUnlessEmpty(line, batch.sizeBytes());
         return batch;
     }
@@ -73,12 +76,30 @@ final class FairQueue {
         turnsOf(line.byRequest.firstEntry().getValue().priority()).lines.remove(line);
         for (long request : withdrawal.requests()) {
             Submission dropped = line.byRequest.remove(request);
-            sizeBytes -= dropped == null ? 0 : dropped.batch().sizeBytes();
+            if (dropped != null) {
+                onRemoved(dropped.batch());
+            }
         }
         awaitTurnUnlessEmpty(line, 0);
     }
 
+    /** Drops the copies whose nodes will acknowledge this batch in their place: see {@link BatchCopies}. */
+    void dropCopiesOf(InputBatch journaled) {
+        for (Submission copy : copies.atOtherOrigins(journaled)) {
+            withdraw(new Withdrawal(
+                    copy.batch().origin(),
+                    copy.connection(),
+                    List.of(copy.batch().request())));
+        }
+    }
+
+    private void onRemoved(InputBatch batch) {
+        sizeBytes -= batch.sizeBytes();
+        copies.remove(batch);
+    }
+
     void clear() {
+        copies.clear();
         lines.clear();
         live.lines.clear();
         backlog.lines.clear();

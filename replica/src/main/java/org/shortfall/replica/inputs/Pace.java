@@ -15,6 +15,11 @@ public record Pace(long appliedIndex, long lagNs, long epochNs) {
         return lagNs > Timing.LAG_NS;
     }
 
+    /** Entries also wait behind epochs at the leader, so that part of a lag does not show that the follower is slower. */
+    boolean isLaggingBeyondEpochs() {
+        return lagNs > Timing.LAG_NS + Math.min(2 * epochNs, Timing.LAG_NS);
+    }
+
     byte[] encode() {
         return new ByteWriter()
                 .varint(appliedIndex)

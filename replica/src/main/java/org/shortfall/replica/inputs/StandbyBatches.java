@@ -23,7 +23,8 @@ final class StandbyBatches {
     private final Set<Key> taken = new HashSet<>();
 
     private List<Submission> held = List.of();
-    private long heldAtNs; private long takenAtNs;
+    private long heldAtNs;
+    private long takenAtNs;
 
     /** The batches travel in one message, so that none can reach the journal without the earlier ones of its connection. */
     static byte[] encode(List<Submission> oldestFirst) {
@@ -48,7 +49,9 @@ final class StandbyBatches {
     /** Returns what a new leader may queue. Batches from an earlier suspicion are dropped, as their callers may have given up. */
     List<Submission> take(long nowNs) {
         List<Submission> recent = nowNs - heldAtNs < Timing.FRESH_NS ? held : List.of();
-        clear(); takenAtNs = nowNs; recent.forEach(submission -> taken.add(Key.of(submission)));
+        clear();
+        takenAtNs = nowNs;
+        recent.forEach(submission -> taken.add(Key.of(submission)));
         return recent;
     }
 

@@ -89,7 +89,10 @@ final class QueryCall {
     /** Runs {@code start} once the call has a turn, which it keeps until it ends. */
     void takeTurn(QueryTurns turns, String subject, Runnable start) {
         onEnded = () -> turns.end(subject);
-        turns.ask(subject, start, () -> reply.fail(Failure.unavailable("too many such queries are already waiting at this node")));
+        turns.ask(
+                subject,
+                start,
+                () -> reply.fail(Failure.unavailable("too many such queries are already waiting at this node")));
     }
 
     /** Gives up the present turn, for one on another executor. */

@@ -1,10 +1,10 @@
 package org.shortfall.replica.queries;
-import java.util.Map;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -50,7 +50,8 @@ final class QueryTurns {
             waiting++;
         } else {
             Optional<Deque<Waiter>> flood = bySubject.entrySet().stream()
-                    .filter(each -> each.getValue().size() > MOST_WAITING / 2 && !each.getKey().equals(subject))
+                    .filter(each -> each.getValue().size() > MOST_WAITING / 2
+                            && !each.getKey().equals(subject))
                     .findAny()
                     .map(Map.Entry::getValue);
             if (flood.isEmpty()) {

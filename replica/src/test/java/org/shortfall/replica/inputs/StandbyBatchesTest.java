@@ -1,15 +1,18 @@
 package org.shortfall.replica.inputs;
-import org.shortfall.model.Timing;
-import org.shortfall.protocol.Records;
-import org.shortfall.protocol.InputBatch;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.ByteBuffer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.InputBatch;
+import org.shortfall.protocol.Records;
+
 class StandbyBatchesTest {
-    private final Submission batch = new Submission(new InputBatch(7, 1, ByteBuffer.wrap(new Records(0, List.of()).encode())), 1, Priority.LIVE);
+    private final Submission batch =
+            new Submission(new InputBatch(7, 1, ByteBuffer.wrap(new Records(0, List.of()).encode())), 1, Priority.LIVE);
     private final StandbyBatches standby = new StandbyBatches();
 
     @BeforeEach

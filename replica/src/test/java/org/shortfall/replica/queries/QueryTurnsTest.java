@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class QueryTurnsTest {
     private final QueryTurns turns = new QueryTurns(1);
-    private final List<String> started = new ArrayList<>(); private final List<String> refused = new ArrayList<>();
+    private final List<String> started = new ArrayList<>();
+    private final List<String> refused = new ArrayList<>();
 
     @Test
     void aCallAboutAnotherAccountPassesAllButOneOfAQueue() {
@@ -44,15 +45,18 @@ class QueryTurnsTest {
 
         assertThat(ask("large")).isFalse();
         assertThat(ask("small")).isTrue();
- assertThat(refused).containsExactly("large", "large");
- for (int call = 0; call <= QueryTurns.MOST_WAITING; call++) { turns.end(started.getLast()); }
- assertThat(started).hasSize(QueryTurns.MOST_WAITING + 1).containsOnlyOnce("small");
+        assertThat(refused).containsExactly("large", "large");
+        for (int call = 0; call <= QueryTurns.MOST_WAITING; call++) {
+            turns.end(started.getLast());
+        }
+        assertThat(started).hasSize(QueryTurns.MOST_WAITING + 1).containsOnlyOnce("small");
     }
 
     @Test
     void subjectsRunSideBySideButEachOneCallAtATime() {
         QueryTurns two = new QueryTurns(2);
-        List.of("A", "A", "B", "C").forEach(subject -> two.ask(subject, () -> started.add(subject), () -> refused.add(subject)));
+        List.of("A", "A", "B", "C")
+                .forEach(subject -> two.ask(subject, () -> started.add(subject), () -> refused.add(subject)));
         assertThat(started).containsExactly("A", "B");
 
         two.end("B");
@@ -63,6 +67,8 @@ class QueryTurnsTest {
     }
 
     private boolean ask(String subject) {
-        int before = refused.size(); turns.ask(subject, () -> started.add(subject), () -> refused.add(subject)); return refused.lastIndexOf(subject) < before;
+        int before = refused.size();
+        turns.ask(subject, () -> started.add(subject), () -> refused.add(subject));
+        return refused.lastIndexOf(subject) < before;
     }
 }
