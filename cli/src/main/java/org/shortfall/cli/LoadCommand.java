@@ -3,8 +3,10 @@ package org.shortfall.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
 import org.shortfall.cli.csv.FileCheck;
@@ -45,12 +48,15 @@ import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Catalogue;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "load", description = "Load a CSV file. A bad file loads nothing; loading again doubles nothing.")
+@Command(
+        name = "load",
+        description = "Load a CSV or SPAN file. A bad file loads nothing; loading again doubles nothing.")
 final class LoadCommand extends Subcommand {
     /** Reading a file this small once more is quicker than fetching every instrument. */
     private static final long SMALL_FILE_BYTES = 256 << 10;
@@ -66,10 +72,18 @@ final class LoadCommand extends Subcommand {
             input -> kindOf(input) != Kind.FX && !kindOf(input).isOption(),
             input -> kindOf(input).isOption());
 
-    @Parameters(index = "0", paramLabel = "KIND", description = "One of: ${COMPLETION-CANDIDATES}.")
-    private RowKind kind;
+    @Parameters(
+            index = "0",
+            paramLabel = "KIND",
+            completionCandidates = Kinds.class,
+            converter = Kinds.class,
+            description = "One of: ${COMPLETION-CANDIDATES}.")
+    private String kindName;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "A UTF-8 CSV file, or - for standard input.")
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "A UTF-8 CSV file or a SPAN file, or - for standard input.")
     private Path path;
 
     @Mixin
@@ -105,10 +119,48 @@ final class LoadCommand extends Subcommand {
     @Mixin
     private GoodUntilOption goodUntil;
 
+    @Option(
+            names = "--valid-through",
+            paramLabel = "DATE",
+            description =
+                    "The last day on which a SPAN file is not overdue, such as 2027-01-19. Default: the weekday after its business date.")
+    private @Nullable LocalDate validThrough;
+
+    private RowKind kind = RowKind.INSTRUMENTS;
     private List<Instrument> defined = List.of();
+
+    /** The kinds of CSV file, and SPAN files. */
+    static final class Kinds implements Iterable<String>, ITypeConverter<String> {
+        private static final List<String> ALL = Stream.concat(
+                        Arrays.stream(RowKind.values()).map(RowKind::toString), Stream.of(SpanLoad.KIND))
+                .toList();
+
+        @Override
+        public Iterator<String> iterator() {
+            return ALL.iterator();
+        }
+
+        @Override
+        public String convert(String name) {
+            return ALL.stream()
+                    .filter(name::equalsIgnoreCase)
+                    .findFirst()
+                    .orElseThrow(() -> new TypeConversionException("'" + name + "' is not one of " + ALL));
+        }
+    }
 
     @Override
     protected void run() throws IOException {
+        if (kindName.equals(SpanLoad.KIND)) {
+            if (asOf != null || complete || statedAt != null || goodUntil.isGiven()) {
+                throw new InvalidInputException("a SPAN file states its own time, and takes only --valid-through");
+            }
+            new SpanLoad(path, validThrough).run(client, out());
+            return;
+        } else if (validThrough != null) {
+            throw new InvalidInputException("--valid-through is only for a SPAN file");
+        }
+        kind = kindNamed(kindName);
         if ((asOf != null || complete) && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
             throw new InvalidInputException(
                     (complete ? "--complete" : "--as-of") + " is only for accounts and positions");
@@ -123,12 +175,11 @@ final class LoadCommand extends Subcommand {
         load(CsvOptions.rereadable(path));
     }
 
-    static RowKind kindNamed(String name) {
+    private static RowKind kindNamed(String name) {
         return Arrays.stream(RowKind.values())
                 .filter(kind -> kind.toString().equalsIgnoreCase(name))
                 .findFirst()
-                .orElseThrow(() -> new TypeConversionException(
-                        "'" + name + "' is not one of " + Arrays.toString(RowKind.values())));
+                .orElseThrow();
     }
 
     private void load(Path source) {

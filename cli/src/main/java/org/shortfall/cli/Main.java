@@ -2,7 +2,6 @@ package org.shortfall.cli;
 
 import java.util.List;
 import org.shortfall.commands.Program;
-import org.shortfall.model.rows.RowKind;
 import picocli.CommandLine;
 
 /** The {@code shortfall} command. */
@@ -50,7 +49,7 @@ public final class Main {
     }
 
     private static void setUp(CommandLine commands) {
-        commands.registerConverter(RowKind.class, LoadCommand::kindNamed);
+
         commands.getCommandSpec()
                 .usageMessage()
                 .footer(

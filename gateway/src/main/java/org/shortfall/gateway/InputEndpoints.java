@@ -1,6 +1,12 @@
 package org.shortfall.gateway;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,6 +27,7 @@ import org.shortfall.client.ListChecks;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.TradeColumns;
+import org.shortfall.client.span.SpanReader;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Grant;
@@ -37,6 +44,7 @@ import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.span.SpanFile;
 import org.shortfall.protocol.FeedOutcome;
 
 /**
@@ -55,6 +63,7 @@ record InputEndpoints(
         OptionNames options,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
+    private static final String VALID_THROUGH = "valid_through";
 
     List<HttpRoute> routes() {
         return List.of(
@@ -85,6 +94,13 @@ record InputEndpoints(
                 rows("/v1/bookings", Role.ADMIN, RowKind.BOOKINGS),
                 rows("/v1/confirmations", Role.ADMIN, RowKind.CONFIRMATIONS),
                 rows("/v1/scenarios", Role.ADMIN, RowKind.SCENARIOS),
+                new HttpRoute(
+                        HttpMethod.POST,
+                        HttpRoute.split("/v1/span"),
+                        Role.ADMIN,
+                        Set.of("after", VALID_THROUGH),
+                        false,
+                        this::span),
                 HttpRoute.post(
                         "/v1/sources/{source}/close",
                         Role.FILLS,
@@ -243,6 +259,23 @@ record InputEndpoints(
                                 Ack.refused(
                                         String.valueOf(HttpFailure.of(failure).getMessage()), call.emptyToken())))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A small archive can unpack to millions of contracts, so what the reader keeps counts against the room for bodies. */
+    private CompletableFuture<HttpReply> span(HttpCall call) {
+        SpanFile file;
+        try {
+            file = SpanReader.read(new ByteArrayInputStream(call.takeBody()), call.room::take);
+            String date = call.parameter(VALID_THROUGH);
+            file = date == null ? file : file.validThrough(LocalDate.parse(date));
+        } catch (DateTimeParseException _) {
+            throw new InvalidInputException(VALID_THROUGH + " is not a date such as 2027-01-19");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<Input> parts = List.copyOf(file.parts());
+        requireRoom(parts);
+        return reply(call, admin.forCall(parts).loadSpan(file).thenApply(List::of));
     }
 
     private void requireRoom(List<Input> inputs) {

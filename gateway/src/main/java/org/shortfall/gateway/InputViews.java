@@ -84,7 +84,9 @@ final class InputViews {
                 .with("style", risk.style())
                 .with("expires_at", risk.expiresAtNs() == null ? null : Times.toInstant(risk.expiresAtNs()))
                 .withDecimal("max_quiet", risk.maxQuietDays())
-                .with("good_until", goodUntil(risk.goodUntilNs()));
+                .with("good_until", goodUntil(risk.goodUntilNs()))
+                .with("span_series", risk.spanSeries())
+                .with("label", risk.label());
     }
 
     /** Only a new option waits in suspense as a change, and its underlying decides the terms that are left out. */

@@ -316,6 +316,7 @@ final class EveryKindJournal {
                         option(),
                         random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList(),
                         random.nextBoolean() ? null : 100 * ONE);
+            case SPAN_PART -> pick(SpanFilesTest.file(random.nextInt(2), 900, "USD"));
             case SESSION_DECLARATIONS ->
                 new SessionDeclarations(List.of(new SessionDeclarations.Declaration(
                         "drop", session(), "main", pick(List.of("always", "none")), List.of(), List.of("A*"))));

@@ -41,4 +41,9 @@ public final class FirmOrder {
     public static boolean isOrdered(Input input) {
         return isCarried(input) && !(input instanceof RevokeToken);
     }
+
+    /** Whether a firm-wide input may change the requirement of any account, whatever that holds. */
+    public static boolean changesMarginRules(Input input) {
+        return input instanceof SpanPart part && part.isLast();
+    }
 }

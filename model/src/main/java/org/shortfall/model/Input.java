@@ -51,6 +51,7 @@ public sealed interface Input {
                     SessionProgress,
                     SessionReport,
                     SettledRange,
+                    SpanPart,
                     Split,
                     TermsDismissal,
                     SourceGap,

@@ -55,6 +55,7 @@ public enum InputKind {
     SESSION_REPORT("session-report", SessionReport.class, V4, Role.ADMIN),
     SETTLED_RANGE("SettledRange", SettledRange.class, V1, Role.FILLS),
     SOURCE_GAP("source-gap", SourceGap.class, V3, Role.FILLS),
+    SPAN_PART("span-part", SpanPart.class, V6, Role.ADMIN),
     STRAY_AMENDMENT("stray-amendment", StrayAmendment.class, V5, Role.ADMIN),
     SPLIT("Split", Split.class, V1, Role.ADMIN),
     STATED_TERMS("stated-terms", StatedTerms.class, V3, Role.FILLS),

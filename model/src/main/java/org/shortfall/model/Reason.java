@@ -173,7 +173,13 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         NO_PAY_DATE(
                 Flag.INCOMPLETE,
                 true,
-                "this dividend states no pay date, so a statement may or may not have included it: send it again with pay_date, and reconcile the account again");
+                "this dividend states no pay date, so a statement may or may not have included it: send it again with pay_date, and reconcile the account again"),
+        SPAN_MISSING(Flag.INCOMPLETE, false, "the contract is not charged by a SPAN file, and should be"),
+        SPAN_OVERDUE(Flag.INCOMPLETE, false, "the contract is charged by an overdue SPAN file: load the next one"),
+        SPAN_METHOD(
+                Flag.INCOMPLETE,
+                false,
+                "the SPAN file asks for a method that is not implemented, and the requirement leaves it out");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

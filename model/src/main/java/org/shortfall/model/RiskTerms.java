@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAtNs when an option or a future stops trading on the day of its expiry
  * @param maxQuietDays how long a feed may go on naming the instrument with no tick, before its price is doubted
  * @param goodUntilNs until when the opening price of an instrument that is priced by hand counts as fresh
+ * @param spanSeries {@code EXCHANGE:PRODUCT:PERIOD}, for a future or an option that is charged by a SPAN file
+ * @param label a name by which house schedules refer to many instruments
  */
 public record RiskTerms(
         @Nullable String riskClass,
@@ -36,13 +38,25 @@ public record RiskTerms(
         @Added(since = Version.V6) @Nullable Long maxQuietDays,
 
         @Added(since = Version.V6, dispensable = true) @Nullable
-        Long goodUntilNs) {
+        Long goodUntilNs,
+
+        @Added(since = Version.V6) @Nullable String spanSeries,
+        @Added(since = Version.V6) @Nullable String label) {
+    /** An empty cell keeps a term, so this word removes a {@code span_series}, a {@code label} or an account's {@code schedule}. */
+    public static final String NO_NAME = "none";
+
     public static final RiskTerms NONE = new RiskTerms(null, null, null, null, null, null, null);
 
     private static final long LONGEST_QUIET_DAYS = 36_500 * Decimals.ONE;
 
     public RiskTerms {
         Limits.name("class", requireNonNullElse(riskClass, "-"));
+        Limits.name("label", requireNonNullElse(label, "-"));
+        String series = nameOrNull(spanSeries);
+        if (series != null && !Limits.name("span_series", series).matches("[^:]+:.+:[^:]+")) {
+            throw new InvalidInputException(
+                    "span_series '" + series + "' is not EXCHANGE:PRODUCT:PERIOD, such as CME:ES:202703");
+        }
         Limits.name("group", requireNonNullElse(group, "-"));
         Limits.decimal("offset", requireNonNullElse(offset, 0L), 0, Decimals.ONE);
         Limits.decimal("spread_margin", requireNonNullElse(spreadMargin, 0L), 0, Limits.MAX_PRICE);
@@ -76,6 +90,8 @@ public record RiskTerms(
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 
@@ -97,16 +113,35 @@ public record RiskTerms(
 
     public static RiskTerms ofContract(
             @Nullable ExerciseStyle style, @Nullable Long expiresAtNs, @Nullable Long maxQuietDays) {
-        return new RiskTerms(null, null, null, null, null, null, null, null, style, expiresAtNs, maxQuietDays, null);
+        return new RiskTerms(
+                null, null, null, null, null, null, null, null, style, expiresAtNs, maxQuietDays, null, null, null);
     }
 
     public static RiskTerms ofGoodUntil(@Nullable Long goodUntilNs) {
-        return new RiskTerms(null, null, null, null, null, null, null, null, null, null, null, goodUntilNs);
+        return new RiskTerms(null, null, null, null, null, null, null, null, null, null, null, goodUntilNs, null, null);
+    }
+
+    public static RiskTerms ofSpanSeries(@Nullable String series) {
+        return new RiskTerms(null, null, null, null, null, null, null, null, null, null, null, null, series, null);
+    }
+
+    public static RiskTerms ofLabel(@Nullable String label) {
+        return new RiskTerms(null, null, null, null, null, null, null, null, null, null, null, null, null, label);
+    }
+
+    /** Null for {@link #NO_NAME}, in any letter case. */
+    public static @Nullable String nameOrNull(@Nullable String stated) {
+        return NO_NAME.equalsIgnoreCase(stated) ? null : stated;
     }
 
     /** Whether it states any of the terms that {@link RuleChange#CONTRACT_TERMS} brought. */
     public boolean statesContractTerms() {
-        return style != null || expiresAtNs != null || maxQuietDays != null || goodUntilNs != null;
+        return style != null
+                || expiresAtNs != null
+                || maxQuietDays != null
+                || goodUntilNs != null
+                || spanSeries != null
+                || label != null;
     }
 
     public static RiskTerms ofClass(String riskClass) {
@@ -127,7 +162,9 @@ public record RiskTerms(
                 either(later.style, style),
                 either(later.expiresAtNs, expiresAtNs),
                 either(later.maxQuietDays, maxQuietDays),
-                either(later.goodUntilNs, goodUntilNs));
+                either(later.goodUntilNs, goodUntilNs),
+                either(later.spanSeries, spanSeries),
+                either(later.label, label));
     }
 
     /** As it is stored, so that an instrument that states none of these keeps the bytes that it always had. */

@@ -216,6 +216,11 @@ public final class Validator {
                         || given.kind() == Kind.FUTURE
                         || given.risk().expiresAtNs() == null,
                 name + " is neither an option nor a future, so it has no expires_at");
+        require(
+                given.kind().isOption()
+                        || given.kind() == Kind.FUTURE
+                        || RiskTerms.nameOrNull(given.risk().spanSeries()) == null,
+                name + " is neither an option nor a future, so it has no span_series");
     }
 
     /**

@@ -116,6 +116,7 @@ final class LagWatch implements AutoCloseable {
         List<PropagationStatus> ahead = ahead();
         lag.doubt(ahead.stream().flatMap(status -> status.awaited().stream()).toList());
         lag.setLacksRevocation(ahead.stream().anyMatch(PropagationStatus::awaitsRevocation));
+        lag.setLacksMarginRules(ahead.stream().anyMatch(PropagationStatus::awaitsMarginRules));
         lag.setMayLackAnything(isUnheard);
     }
 

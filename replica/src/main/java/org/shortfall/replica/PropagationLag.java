@@ -34,6 +34,11 @@ public final class PropagationLag {
         progress.setLacksRevocation(lacks);
     }
 
+    /** While it is set, every answer is stale. */
+    public void setLacksMarginRules(boolean lacks) {
+        progress.setLacksMarginRules(lacks);
+    }
+
     /** From now on a replica that has been cut off runs {@code ask} as it returns, and can't vouch for an API token until it has asked. */
     public void whenBack(Runnable ask) {
         progress.whenBack(ask);

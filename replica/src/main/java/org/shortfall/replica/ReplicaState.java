@@ -44,6 +44,7 @@ public final class ReplicaState {
     private volatile boolean mayLackForkFiles;
     private volatile boolean awaitsOtherShards;
     private volatile boolean mayLackAnything;
+    private volatile boolean lacksMarginRules;
     private volatile boolean lacksRevocation;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
@@ -261,5 +262,14 @@ public final class ReplicaState {
             ask.run();
         }
         currentAtNs = atNs;
+    }
+
+    void setLacksMarginRules(boolean lacks) {
+        lacksMarginRules = lacks;
+    }
+
+    /** Whether shard 1 has a SPAN file or a house schedule that this replica has yet to get. */
+    public boolean lacksMarginRules() {
+        return lacksMarginRules;
     }
 }

@@ -36,6 +36,9 @@ const ENDINGS = {
   unsure_merger: CONFIRM,
   estimated_fraction:
     "Load the last price of the old shares with its time (shortfall load prices), or: shortfall confirm INSTRUMENT --reason TEXT",
+  span_missing: "Load a SPAN file that has the contract, or correct its span_series.",
+  span_overdue: "Load the clearing house's next SPAN file. On a holiday, load the last one again with --valid-through.",
+  span_method: "Check this account against the clearing house's own calculation.",
   undefined_class: "Define the instrument that the class names, or give the stock its own name as its class.",
   late_feed: "It ends when the feed sends prices again.",
   never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",

@@ -297,6 +297,22 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/span:
+    post:
+      operationId: loadSpanFile
+      summary: "Put a clearing house's SPAN file in force, whole (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - {name: valid_through, in: query, description: "The last day on which it is not overdue. By default the weekday after its business date", schema: {type: string, format: date}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, description: "SPAN's XML format 4.00, zipped or not"}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/splits:
     post:
       operationId: splitStocks
@@ -1339,6 +1355,8 @@ components:
         expires_at: {type: string, format: date-time}
         good_until: {$ref: "#/components/schemas/GoodUntil"}
         max_quiet: {$ref: "#/components/schemas/Decimal"}
+        span_series: {type: [string, "null"], description: "EXCHANGE:PRODUCT:PERIOD in a SPAN file, or none"}
+        label: {type: [string, "null"], description: "What house schedules call it, or none"}
         currency: {$ref: "#/components/schemas/Name"}
         feed: {$ref: "#/components/schemas/Name"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}

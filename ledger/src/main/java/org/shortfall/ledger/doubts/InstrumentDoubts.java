@@ -47,6 +47,9 @@ public final class InstrumentDoubts implements Section {
                 || cause.isOfTiedOnly()
                 || cause == Reason.Cause.QUIET_PRICE
                 || cause == Reason.Cause.NO_EXPIRY
+                || cause == Reason.Cause.SPAN_MISSING
+                || cause == Reason.Cause.SPAN_OVERDUE
+                || cause == Reason.Cause.SPAN_METHOD
                 || cause == Reason.Cause.AWAITED_DELIVERY
                 || cause == Reason.Cause.LAGGING_OPTION;
     }

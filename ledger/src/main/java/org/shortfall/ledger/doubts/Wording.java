@@ -163,6 +163,12 @@ public enum Wording {
     LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(
             "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),
+    SPAN_SERIES_UNSTATED("its future states a span_series, so state its own"),
+    SPAN_LACKS("no file in force has this contract in %s"),
+    SPAN_AMBIGUOUS("more than one contract in %s matches it"),
+    SPAN_CURRENCY("the file charges it in %s, which is not its currency"),
+    SPAN_VALID_THROUGH("%s's file of %s was valid through %s"),
+    SPAN_BEFORE_ADJUSTMENT("%s's file of %s may be from before the contract was adjusted"),
     BEARS_ON_CLASS("%s: it bears on its whole class"),
     TERM_OF_CLASS("a term of %1$s bears on its whole class: correct or confirm %1$s"),
     RECONCILE_CASH("reconcile its cash, and dismiss this");

@@ -10,6 +10,7 @@ import org.shortfall.ledger.backoffice.splits.Adjustments;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.span.SpanContract;
 import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Instrument;
@@ -156,6 +157,23 @@ public record Definition(
         return new Definition(moved, openingPrice, underlying, expiry, rates, risk, scenarios, standIn);
     }
 
+    public @Nullable String spanSeries() {
+        return risk == null ? null : RiskTerms.nameOrNull(risk.spanSeries());
+    }
+
+    /** The contract follows from {@link SpanFiles}, so it is not stored here. */
+    Definition withSpan(@Nullable SpanContract contract) {
+        return new Definition(
+                terms.withRisk(terms.risk().withSpan(contract)),
+                openingPrice,
+                underlying,
+                expiry,
+                rates,
+                risk,
+                scenarios,
+                standIn);
+    }
+
     Definition withScenarios(List<Long> gains) {
         return new Definition(terms, openingPrice, underlying, expiry, rates, risk, Gains.copyOf(gains), standIn);
     }
@@ -254,6 +272,8 @@ public record Definition(
             writeOptional(stated.expiresAtNs(), out);
             writeOptional(stated.maxQuietDays(), out);
             writeOptional(stated.goodUntilNs(), out);
+            out.string(Objects.requireNonNullElse(stated.spanSeries(), ""))
+                    .string(Objects.requireNonNullElse(stated.label(), ""));
         }
     }
 
@@ -276,10 +296,10 @@ public record Definition(
     }
 
     private static RiskTerms readRisk(int form, @Nullable String riskClass, ByteReader in) {
-        String group = in.string();
+
         RiskTerms risk = new RiskTerms(
                 riskClass,
-                group.isEmpty() ? null : group,
+                readText(in),
                 readOptional(in),
                 readOptional(in),
                 readOptional(in),
@@ -292,7 +312,14 @@ public record Definition(
         boolean statesStyle = in.bool();
         ExerciseStyle style = in.bool() ? ExerciseStyle.EUROPEAN : ExerciseStyle.AMERICAN;
         return risk.then(RiskTerms.ofContract(statesStyle ? style : null, readOptional(in), readOptional(in)))
-                .then(RiskTerms.ofGoodUntil(readOptional(in)));
+                .then(RiskTerms.ofGoodUntil(readOptional(in)))
+                .then(RiskTerms.ofSpanSeries(readText(in)))
+                .then(RiskTerms.ofLabel(readText(in)));
+    }
+
+    private static @Nullable String readText(ByteReader in) {
+        String text = in.string();
+        return text.isEmpty() ? null : text;
     }
 
     private static void writeOptional(@Nullable Long value, ByteWriter out) {

@@ -22,6 +22,7 @@ public enum Part {
     BOOK_NAMES(4),
     SOURCE_NAMES(5),
     FEED_NAMES(6),
+    SPAN_FILES(247),
     INSTRUMENTS(7),
     ADJUSTMENTS(30),
     EXPIRED_INSTRUMENTS(121),

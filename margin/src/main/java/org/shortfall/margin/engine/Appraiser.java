@@ -73,8 +73,10 @@ public final class Appraiser {
 
         Margin margin() {
             isPlain = market.version().has(RuleChange.CLASSES_AND_GROUPS);
-            account.lots.forEach((instrument, _, _, quantity) -> {
-                if (quantity != 0 && isPlain) {
+            account.lots.forEach((instrument, book, _, quantity) -> {
+                if (quantity != 0 && market.isBySpan(instrument)) {
+                    leftOver.add(new Lot(instrument, book, account.lots.exact(instrument, book, quantity)));
+                } else if (quantity != 0 && isPlain) {
                     isPlain = quantity != Lots.WIDE;
                     places[count] = (long) order.rankById[instrument] << Integer.SIZE | count;
                     quantities[count++] = quantity;

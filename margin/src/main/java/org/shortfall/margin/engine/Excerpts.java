@@ -31,10 +31,18 @@ record Excerpts(Instruments instruments, AccountStore accounts, MarginCache cach
                 || totals.stream().anyMatch(each -> each.currency() != Terms.USD && changed.get(each.currency()));
         defined(scope.traded()).forEach(changed::set);
         BitSet wanted = isWhole ? new BitSet() : nettedWith(changed);
+        // Credits between commodities can join any two contracts of a SPAN file.
+        boolean wantsSpan = wanted.stream()
+                .anyMatch(
+                        id -> instruments.isDefined(id) && instruments.terms(id).isBySpan());
         AccountState state = accounts.get(account);
         List<Lot> lots = new ArrayList<>();
         state.lots.forEach((instrument, book, _, quantity) -> {
-            if ((isWhole || wanted.get(instrument)) && quantity != 0 && lots.size() <= mostLots) {
+            if (quantity != 0
+                    && (isWhole
+                            || wanted.get(instrument)
+                            || (wantsSpan && instruments.terms(instrument).isBySpan()))
+                    && lots.size() <= mostLots) {
                 lots.add(new Lot(instrument, book, state.lots.exact(instrument, book, quantity)));
             }
         });

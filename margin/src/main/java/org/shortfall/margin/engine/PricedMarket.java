@@ -124,6 +124,7 @@ final class PricedMarket implements Market {
     private final Market source;
     private final @Nullable MarkedTerms[] listings;
     private final @Nullable RiskVector[] vectors;
+    private final BitSet bySpan = new BitSet();
     private final Order forRules;
     private final Order forPortfolio;
 
@@ -133,6 +134,7 @@ final class PricedMarket implements Market {
         listings = new MarkedTerms[instruments.length()];
         vectors = new RiskVector[listings.length];
         instruments.stream().forEach(id -> listings[id] = source.listing(id));
+        instruments.stream().filter(id -> listing(id).terms().isBySpan()).forEach(bySpan::set);
         List<Priced> all = List.of();
         if (version().has(RuleChange.MODEL_VECTORS)) {
             instruments.stream()
@@ -145,6 +147,10 @@ final class PricedMarket implements Market {
         }
         forRules = new Order(all, listings.length, Method.RULES);
         forPortfolio = new Order(all, listings.length, Method.PORTFOLIO);
+    }
+
+    boolean isBySpan(int instrument) {
+        return bySpan.get(instrument);
     }
 
     Order orderFor(Method method) {

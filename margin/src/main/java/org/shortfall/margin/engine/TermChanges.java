@@ -66,6 +66,7 @@ final class TermChanges {
                 && Objects.equals(one.deliverable(), other.deliverable())
                 && one.expiryOrder() == other.expiryOrder()
                 && one.feed() == other.feed()
+                && Objects.equals(one.risk().span(), other.risk().span())
                 && one.risk().riskClass() == other.risk().riskClass()
                 && one.risk().spreadMargin() == other.risk().spreadMargin();
     }

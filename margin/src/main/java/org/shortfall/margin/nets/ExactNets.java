@@ -187,7 +187,9 @@ final class ExactNets {
         Method method = NetKey.sort(net.key) == NetKey.CLASS ? Method.PORTFOLIO : Method.RULES;
         Breakdown breakdown = Reference.explain(new Holdings(method, false, Map.of(), lots), sheet.market());
         Breakdown.Currency sums = breakdown.currencies().getFirst();
-        if (net.slot >= 0) {
+        if (!breakdown.spans().isEmpty()) {
+            return new Figures(sums.equity(), ZERO, ZERO);
+        } else if (net.slot >= 0) {
             net.alone = breakdown.groups().getFirst();
             groups.exactOutdated.add(net.slot);
             return new Figures(sums.equity(), ZERO, ZERO);

@@ -20,6 +20,9 @@ final class NetKey {
     /** A group of classes. It has no positions of its own. */
     static final int GROUP = 6;
 
+    /** Added to the id of a {@link #SCAN} net that only gives the value of contracts which {@link SpanCharges} charges. */
+    static final int BY_SPAN = 1 << 30;
+
     private NetKey() {}
 
     static long of(int sleeve, int sort, int id) {

@@ -2,6 +2,7 @@ package org.shortfall.margin.rules;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.shortfall.margin.span.SpanCharge;
 import org.shortfall.model.Decimals;
 
 /**
@@ -19,6 +20,7 @@ public record Breakdown(
         List<ClassCharge> classes,
         List<GroupCharge> groups,
         List<FuturesScan> scans,
+        List<SpanCharge> spans,
         List<Currency> currencies) {
 
     /**

@@ -12,13 +12,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.shortfall.margin.span.SpanContract;
+import org.shortfall.margin.span.SpanPortfolio;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Reason;
 
 /**
  * The plain calculation: one account from scratch, in numbers of any size. {@code Book} must equal it exactly. Each net
- * position is charged either by its worst loss, in {@link Stresses}, or by the rules, in {@link Strategies}.
+ * position is charged by a SPAN file, or by its worst loss, in {@link Stresses}, or by the rules, in {@link Strategies}.
  */
 public final class Reference {
     private final Holdings holdings;
@@ -26,6 +28,7 @@ public final class Reference {
     private final List<Breakdown.Position> positions = new ArrayList<>();
     private final Stresses stresses;
     private final Strategies strategies;
+    private final SpanPortfolio bySpan = new SpanPortfolio();
     private final SortedMap<Integer, CurrencyTotals> currencies = new TreeMap<>();
     private final SortedMap<Integer, List<Reason>> doubted = new TreeMap<>();
     private final Set<Integer> shortsUnderStress = new HashSet<>();
@@ -72,16 +75,19 @@ public final class Reference {
         groups.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
         scans.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
 
+        SpanPortfolio.Result span = bySpan.margin();
+        span.charges().forEach(each -> charge(each.currency(), each.charge(), each.exempt()));
         List<Breakdown.Currency> converted = new ArrayList<>();
         currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
 
         Margin margin = Rules.margin(converted, holdings.houseMultiplier(), holdings.incomplete(), overridden);
-        List<Reason> own = Reason.join(holdings.doubts(), Tie.reasons(holdings.ties(), market::doubts));
+        List<Reason> own = Reason.join(
+                Reason.join(holdings.doubts(), span.reasons()), Tie.reasons(holdings.ties(), market::doubts));
         Valuation valuation = new Valuation(margin, feedMask)
                 .withReasons(
                         reasons(own, Reason.Flag.INCOMPLETE),
                         Reason.join(reasons(List.of(), Reason.Flag.STALE), reasons(List.of(), Reason.Flag.NOTE)));
-        return new Breakdown(valuation, positions, byRules, classes, groups, scans, converted);
+        return new Breakdown(valuation, positions, byRules, classes, groups, scans, span.charges(), converted);
     }
 
     private Map<Integer, List<Lot>> lotsByInstrument() {
@@ -109,14 +115,17 @@ public final class Reference {
         BigDecimal concentration = concentration(listing, units);
         if (terms.kind().isOption()) {
             Terms underlying = use(terms.underlying()).terms();
-            if (Stresses.usesVector(holdings.method(), underlying)) {
+            if (Stresses.usesVector(holdings.method(), underlying) && !terms.isBySpan()) {
                 optionsUnderStress.add(instrument);
                 if (quantity.signum() < 0) {
                     shortsUnderStress.add(instrument);
                 }
             }
         }
-        if (!stresses.take(instrument, listing, quantity)) {
+        SpanContract contract = terms.risk().span();
+        if (contract != null) {
+            bySpan.set(instrument, contract, terms.currency(), quantity);
+        } else if (!stresses.take(instrument, listing, quantity)) {
             strategies.take(instrument, listing, quantity);
         }
 

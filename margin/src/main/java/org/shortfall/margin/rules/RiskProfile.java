@@ -3,6 +3,7 @@ package org.shortfall.margin.rules;
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.span.SpanContract;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.ExerciseStyle;
 import org.shortfall.model.Instrument;
@@ -19,6 +20,8 @@ import org.shortfall.model.SettlementTime;
  * @param volatility zero for the one that the option's mark implies
  * @param leastLongCharge the least that a long unit of a bond is charged
  * @param style null if it is not stated: see {@link Rules#isEuropean}
+ * @param label what house schedules call it
+ * @param span its contract in the SPAN file in force, if it is charged by one
  */
 public record RiskProfile(
         int riskClass,
@@ -31,7 +34,9 @@ public record RiskProfile(
         long leastLongCharge,
         long leastShortCharge,
         boolean settlesInTheMorning,
-        @Nullable ExerciseStyle style) {
+        @Nullable ExerciseStyle style,
+        @Nullable String label,
+        @Nullable SpanContract span) {
     public static final int NO_CLASS = -1;
     public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false, null);
 
@@ -39,6 +44,35 @@ public record RiskProfile(
     private static final Multiplier BY_FACE = Multiplier.parse("0.01");
 
     private static final long SEVEN_PERCENT_OF_FACE = 7 * Decimals.ONE;
+
+    /** A profile with no label, which no SPAN file charges. */
+    public RiskProfile(
+            int riskClass,
+            @Nullable String group,
+            long offset,
+            long spreadMargin,
+            long volatility,
+            long interestRate,
+            long dividendYield,
+            long leastLongCharge,
+            long leastShortCharge,
+            boolean settlesInTheMorning,
+            @Nullable ExerciseStyle style) {
+        this(
+                riskClass,
+                group,
+                offset,
+                spreadMargin,
+                volatility,
+                interestRate,
+                dividendYield,
+                leastLongCharge,
+                leastShortCharge,
+                settlesInTheMorning,
+                style,
+                null,
+                null);
+    }
 
     static RiskProfile of(Instrument instrument, int riskClass) {
         RiskTerms stated = instrument.risk();
@@ -55,10 +89,25 @@ public record RiskProfile(
                 isByFace && !instrument.rates().statesLongRate() ? SEVEN_PERCENT_OF_FACE : 0,
                 isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0,
                 stated.settles() == SettlementTime.AM,
-                stated.style());
+                stated.style(),
+                RiskTerms.nameOrNull(stated.label()),
+                null);
     }
 
     public RiskProfile inGroup(@Nullable String name, long share) {
+        return with(name, share, label, span);
+    }
+
+    public RiskProfile withLabel(@Nullable String newLabel) {
+        return with(group, offset, newLabel, span);
+    }
+
+    public RiskProfile withSpan(@Nullable SpanContract contract) {
+        return with(group, offset, label, contract);
+    }
+
+    private RiskProfile with(
+            @Nullable String name, long share, @Nullable String newLabel, @Nullable SpanContract contract) {
         return new RiskProfile(
                 riskClass,
                 name,
@@ -70,6 +119,8 @@ public record RiskProfile(
                 leastLongCharge,
                 leastShortCharge,
                 settlesInTheMorning,
-                style);
+                style,
+                newLabel,
+                contract);
     }
 }

@@ -40,6 +40,7 @@ public final class Catalogue {
     private static final long SCANNED = 1 << 7;
     private static final long NO_LOAN_VALUE = 1 << 8;
     private static final long NUMBERED = 1 << 9;
+    private static final long BY_SPAN = 1 << 15;
     private static final int FEED_SHIFT = 16;
     private static final int HEAD_FEED_SHIFT = 24;
     private static final int OVERRIDDEN_SHIFT = 32;
@@ -75,7 +76,12 @@ public final class Catalogue {
         return is(instrument, ADJUSTED);
     }
 
-    /** Whether its head is a future. */
+    /** Whether a SPAN file charges it. Its scan row then has only its value. */
+    public boolean isBySpan(int instrument) {
+        return is(instrument, BY_SPAN);
+    }
+
+    /** Whether it has a scan row, because its head is a future or it {@link #isBySpan}. */
     public boolean isScanned(int instrument) {
         return is(instrument, SCANNED);
     }
@@ -220,6 +226,7 @@ public final class Catalogue {
                 | (terms.kind() == Kind.CALL ? CALL : 0)
                 | (terms.deliverable() != null ? ADJUSTED : 0)
                 | (head.kind() == Kind.FUTURE ? SCANNED : 0)
+                | (terms.isBySpan() ? SCANNED | BY_SPAN : 0)
                 | (isStock && Stresses.hasNoLoanValue(terms, true) ? NO_LOAN_VALUE : 0)
                 | (long) terms.feed() << FEED_SHIFT
                 | (long) head.feed() << HEAD_FEED_SHIFT

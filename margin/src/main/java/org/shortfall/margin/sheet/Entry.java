@@ -25,8 +25,9 @@ final class Entry {
     static final int INVERSE = 1 << 8;
     static final int CONVERTED_FLOORS = 1 << 9;
     static final int ADJUSTED = 1 << 10;
+    static final int BY_SPAN = 1 << 11;
 
-    private static final int FLAG_BITS = 11;
+    private static final int FLAG_BITS = 12;
     private static final int ID_BITS = 26;
 
     /** A sheet of this many instruments would take 17 GB. */
@@ -41,6 +42,7 @@ final class Entry {
         int flags = uses
                 | (head.kind() == Kind.STOCK ? HEAD_IS_STOCK : 0)
                 | (head.kind() == Kind.FUTURE ? HEAD_IS_FUTURE : 0)
+                | (terms.isBySpan() ? BY_SPAN : 0)
                 | (market.isInverse(instrument) ? INVERSE : 0)
                 | (DollarFloors.areConverted(version, terms, head) ? CONVERTED_FLOORS : 0);
         if (terms.kind().isOption()) {

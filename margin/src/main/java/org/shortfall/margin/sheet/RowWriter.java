@@ -66,7 +66,9 @@ final class RowWriter {
     /** @param isRevised a given vector is copied only if this is set */
     void write(Tile tile, int index, boolean isRevised) {
         long entry = tile.entries[index];
-        if (Entry.has(entry, Entry.OPTION)) {
+        if (Entry.has(entry, Entry.BY_SPAN)) {
+            writeValueOnly(entry);
+        } else if (Entry.has(entry, Entry.OPTION)) {
             writeOption(entry, tile.rates[index], tile.inputs, index * INPUTS, isRevised);
         } else if (Entry.has(entry, Entry.HEAD_IS_STOCK)) {
             writeStock(entry, tile.rates[index]);
@@ -128,6 +130,21 @@ final class RowWriter {
         setPair(newRow, Rows.SHORT, -mark, shortCharge);
         moves.add(instrument, rows, row, newRow);
         System.arraycopy(newRow, 0, rows, row, Rows.RULES_ROW);
+    }
+
+    /** A scan row that gives no charge. */
+    private void writeValueOnly(long entry) {
+        int instrument = Entry.instrument(entry);
+        int row = Sheet.firstCellOf(instrument);
+        if (Entry.has(entry, Entry.OPTION)) {
+            rows[row + Rows.SCAN_VALUE] = market.valuedAt(instrument);
+            rows[row + Rows.SCAN_MAGNITUDE] = Rows.magnitude(Math.abs(rows[row + Rows.SCAN_VALUE]));
+        } else {
+            writeFuture(instrument);
+        }
+        Arrays.fill(rows, row, row + SCENARIOS, 0);
+        rows[row + Rows.CONTRACT_MINIMUM] = 0;
+        rows[row + Rows.SPREAD_MARGIN] = 0;
     }
 
     private void writeFuture(int future) {

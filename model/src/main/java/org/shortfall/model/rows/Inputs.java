@@ -65,7 +65,9 @@ final class Inputs {
                         stated(row, "style", column -> row.choice(column, ExerciseStyle.values())),
                         stated(row, "expires_at", row::timeNsOrNow),
                         stated(row, "max_quiet", column -> Decimals.of(column, row.count(column))),
-                        stated(row, Fields.GOOD_UNTIL, row::timeNsOrNow)),
+                        stated(row, Fields.GOOD_UNTIL, row::timeNsOrNow),
+                        stated(row, "span_series", row::name),
+                        stated(row, "label", row::name)),
                 row.statedAtNs());
     }
 

@@ -13,7 +13,7 @@ public enum RowKind implements Layout {
             "kind price multiplier underlying strike expiry contract_margin long_rate short_rate option_rate move_down move_up"
                     + " liquid_quantity addon_rate max_move currency feed deliverable"
                     + " leverage class group offset spread_margin volatility interest_rate yield settles style"
-                    + " expires_at max_quiet good_until stated_at"),
+                    + " expires_at max_quiet good_until span_series label stated_at"),
     SCENARIOS(
             Inputs::scenarios,
             "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5",

@@ -31,6 +31,9 @@ public final class Answers {
     private static final List<Reason> SHARD_BEHIND = List.of(
             Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("shard 1 has not answered since this node returned"));
 
+    private static final List<Reason> RULES_BEHIND =
+            List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it lacks a SPAN file or a house schedule"));
+
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
@@ -233,6 +236,7 @@ public final class Answers {
             List<Reason> ofState = progress.mayLackAnything()
                     ? Reason.join(SHARD_BEHIND, ofShard)
                     : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
+            ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
             List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;
             if (!isOld) {
                 return ofNode;

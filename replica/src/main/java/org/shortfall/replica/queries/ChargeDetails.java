@@ -23,6 +23,8 @@ import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.StrategyCharge;
 import org.shortfall.margin.rules.StressedLeg;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.span.SpanCharge;
+import org.shortfall.margin.span.SpanContract;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Quantity;
@@ -71,6 +73,7 @@ final class ChargeDetails {
         }
         breakdown.classes().forEach(each -> visitor.charge(each.charge(), each.currency(), () -> riskClass(each)));
         breakdown.groups().forEach(each -> visitor.charge(each.charge(), each.currency(), () -> group(each)));
+        breakdown.spans().forEach(each -> visitor.charge(each.charge(), each.currency(), () -> span(each, breakdown)));
         breakdown.scans().forEach(each -> visitor.charge(each.charge(), each.currency(), () -> scan(each)));
         breakdown
                 .positions()
@@ -209,6 +212,36 @@ final class ChargeDetails {
                 byLoss && scan.worstLoss().signum() > 0 ? FuturesScan.describe(worst) : null,
                 working,
                 stressed(scan.legs(), worst));
+    }
+
+    private Charge span(SpanCharge span, Breakdown breakdown) {
+        List<ChargeLeg> legs = new ArrayList<>();
+        for (Breakdown.Position held : breakdown.positions()) {
+            SpanContract contract =
+                    market.listing(held.instrument()).terms().risk().span();
+            if (contract != null && span.covers(contract)) {
+                BigDecimal gain = held.quantity()
+                        .multiply(contract.loss(span.worstScenario()))
+                        .negate();
+                legs.add(leg(held.instrument(), unitsOf(held.instrument(), held.quantity()), gain, null));
+            }
+        }
+        String working = "scan risk %s + spreads %s + delivery %s - credits %s; the short option minimum is %s; by %s"
+                .formatted(
+                        money(span.scanRisk()),
+                        money(span.intraCharge()),
+                        money(span.deliveryCharge()),
+                        money(span.interCredit()),
+                        money(span.shortOptionMinimum()),
+                        span.house().header().describe());
+        return charge(
+                span.commodity(),
+                "SPAN",
+                span.charge(),
+                span.currency(),
+                span.scanRisk().signum() > 0 ? "scenario " + (span.worstScenario() + 1) : null,
+                working,
+                legs);
     }
 
     private Charge concentration(Breakdown.Position position) {

@@ -52,7 +52,9 @@ public enum TermColumn {
     STYLE(row -> row.risk().style()),
     EXPIRES_AT(row -> row.risk().expiresAtNs()),
     MAX_QUIET(row -> row.risk().maxQuietDays()),
-    GOOD_UNTIL(row -> row.risk().goodUntilNs());
+    GOOD_UNTIL(row -> row.risk().goodUntilNs()),
+    SPAN_SERIES(row -> row.risk().spanSeries()),
+    LABEL(row -> row.risk().label());
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =
@@ -133,7 +135,9 @@ public enum TermColumn {
                         STYLE.ifIn(kept, risk.style()),
                         EXPIRES_AT.ifIn(kept, risk.expiresAtNs()),
                         MAX_QUIET.ifIn(kept, risk.maxQuietDays()),
-                        GOOD_UNTIL.ifIn(kept, risk.goodUntilNs())));
+                        GOOD_UNTIL.ifIn(kept, risk.goodUntilNs()),
+                        SPAN_SERIES.ifIn(kept, risk.spanSeries()),
+                        LABEL.ifIn(kept, risk.label())));
     }
 
     /** Null for an empty cell. */

@@ -115,6 +115,10 @@ public final class Propagation implements Section {
         return after(number).stream().flatMap(batch -> batch.inputs().stream()).anyMatch(RevokeToken.class::isInstance);
     }
 
+    public boolean changesMarginRulesAfter(long number) {
+        return after(number).stream().flatMap(batch -> batch.inputs().stream()).anyMatch(FirmOrder::changesMarginRules);
+    }
+
     public int undeliveredInputs() {
         return undeliveredInputs;
     }

@@ -1,0 +1,5 @@
+/** Reads SPAN risk parameter files. */
+@NullMarked
+package org.shortfall.client.span;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,35 @@
+package org.shortfall.model;
+
+import java.util.List;
+import org.shortfall.model.span.SpanCommodity;
+import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanSeries;
+import org.shortfall.model.span.SpanSpread;
+
+/**
+ * A piece of a {@link org.shortfall.model.span.SpanFile}. The parts are sent in order, and the whole file takes effect at the journal position of the last.
+ *
+ * @param index counts from 0
+ */
+public record SpanPart(
+        SpanHeader header,
+        int index,
+        int count,
+        List<SpanCommodity> commodities,
+        List<SpanSpread> interSpreads,
+        List<SpanSeries> series)
+        implements Input.ForEveryShard {
+    private static final int MOST_PARTS = 100_000;
+
+    public SpanPart {
+        Limits.whole("the number of a SPAN file's parts", count, 1, MOST_PARTS);
+        Limits.whole("the index of a SPAN file's part", index, 0, count - 1);
+        commodities = List.copyOf(commodities);
+        interSpreads = List.copyOf(interSpreads);
+        series = List.copyOf(series);
+    }
+
+    public boolean isLast() {
+        return index == count - 1;
+    }
+}
