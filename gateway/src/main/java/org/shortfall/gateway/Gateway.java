@@ -168,7 +168,7 @@ public final class Gateway implements AutoCloseable {
         return List.copyOf(routes);
     }
 
-    private void accept(Channel channel) {
+    void accept(Channel channel) {
         if (!connectionRoom.admit(channel)) {
             return;
         }

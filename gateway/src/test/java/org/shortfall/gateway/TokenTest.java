@@ -3,8 +3,16 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Revocations;
@@ -156,13 +166,22 @@ class TokenTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "A node that has missed the revocation of admin.token shows it status and metrics, and honours it from its own host",
+            withExceptions = AssertionError.class)
+    void aNodeThatIsAloneRefusesARevokedAdminToken() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("revoked"), 1, false)) {
+            String old = revokeAdminTokenWhileC1IsDown(own);
+
+            assertThat(own.send(own.request("c1", "/metrics", old)).status()).isIn(401, 503);
+        }
+    }
+
+    @Test
     void aNodeThatIsAloneTrustsTheAdminTokenOnlyFromItsOwnHost() throws Exception {
         try (HttpCluster own = new HttpCluster(folder.resolve("alone"), 1, false)) {
-            String old = own.folder.adminToken();
-            own.stopNode("c1");
-            own.send(own.request("a1", "/v1/tokens/admin.token", old).DELETE()).ok();
-            List.of("a1", "b1").forEach(own::stopNode);
-            own.startNode("c1");
+            String old = revokeAdminTokenWhileC1IsDown(own);
 
             try (ShortfallClient node = ShortfallClient.open(
                     ClientOptions.ofNode(own.folder, own.folder.config().node("c1")))) {
@@ -174,6 +193,10 @@ class TokenTest {
                             .hasMessageContaining("admin.token");
                 }
             }
+            assertThat(replyForAnotherHost(own.gateways.get("c1"), READ + "?stale=ok", old))
+                    .contains(" 503 ", "admin.token");
+            assertThat(replyForAnotherHost(own.gateways.get("c1"), "/v1/tokens", old))
+                    .contains(" 503 ", "admin.token");
             own.send(own.request("c1", "/v1/status", old)).ok();
         }
     }
@@ -281,5 +304,43 @@ class TokenTest {
 
     private static HttpCluster.Result revoke(HttpCluster at, String name) throws Exception {
         return at.send(at.request("a1", "/v1/tokens/" + name, "admin").DELETE());
+    }
+
+    /** Leaves c1 running alone, and returns the token. */
+    private static String revokeAdminTokenWhileC1IsDown(HttpCluster own) throws Exception {
+        String old = own.folder.adminToken();
+        own.stopNode("c1");
+        own.send(own.request("a1", "/v1/tokens/admin.token", old).DELETE()).ok();
+        List.of("a1", "b1").forEach(own::stopNode);
+        own.startNode("c1");
+        return old;
+    }
+
+    /** Gives the gateway a loopback connection that reports another host's address as its peer's. Nothing is sent to that address. */
+    private static String replyForAnotherHost(Gateway gateway, String path, String token) throws Exception {
+        var loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try (ServerSocketChannel port =
+                        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                Socket caller = new Socket(
+                        InetAddress.getLoopbackAddress(), port.socket().getLocalPort())) {
+            NioSocketChannel accepted = new NioSocketChannel(port.accept()) {
+                @Override
+                protected SocketAddress remoteAddress0() {
+                    return new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 1);
+                }
+            };
+            loop.submit(() -> {
+                        var _ = loop.register(accepted);
+                        gateway.accept(accepted);
+                    })
+                    .sync();
+            caller.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.1\r\nHost: c1\r\nConnection: close\r\nAuthorization: Bearer "
+                                    + token + "\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            return new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        } finally {
+            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
     }
 }
