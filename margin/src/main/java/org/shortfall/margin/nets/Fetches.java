@@ -18,6 +18,15 @@ public final class Fetches {
         indexes[count++] = index;
     }
 
+    /** Adds an index in each cache line of a range of longs, which is not empty. */
+    void addRange(int from, int length) {
+        int last = from + length - 1;
+        for (int at = from, step = ReadAhead.LONGS_PER_LINE * Loops.step; at < last; at += step) {
+            add(at);
+        }
+        add(last);
+    }
+
     public void readFrom(long[] array) {
         int[] all = indexes;
         for (int i = 0, end = count; i < end; i++) {

@@ -4,6 +4,7 @@ import static org.shortfall.margin.accounts.ReadAhead.keep;
 
 import java.math.BigDecimal;
 import java.util.function.LongConsumer;
+import org.shortfall.margin.accounts.ReadAhead;
 import org.shortfall.margin.rules.Mixed;
 import org.shortfall.margin.sheet.Catalogue;
 import org.shortfall.margin.sheet.Rows;
@@ -36,13 +37,17 @@ final class HolderLists {
     private static final int CONCENTRATION_COLUMN = column(NetKey.CONCENTRATION, 1);
 
     /** So many lists are read ahead together. */
-    private static final int BATCH = 48;
+    private static final int BATCH = 128;
+
+    /** Holders are read ahead until they have this many words. */
+    private static final int READ_AHEAD = 2048;
 
     private final Sheet sheet;
     private final Catalogue catalogue;
     private final Totals totals;
     private final Slab whole;
     private final Slab fractional;
+    private final Fetches fetches = new Fetches(2 * READ_AHEAD / ReadAhead.LONGS_PER_LINE + 2 * BATCH);
     private final int[] lists = new int[BATCH];
     private final long[] changes = new long[1 << COLUMN_BITS];
 
@@ -182,31 +187,29 @@ final class HolderLists {
             int count = Math.min(BATCH, sheet.movedCount() - from);
             for (int i = 0; i < count; i++) {
                 lists[i] = catalogue.outright(moved[from + i]);
+                whole.expectBlock(lists[i], fetches);
             }
-            prefetch(from, count);
-            for (int i = 0; i < count; i++) {
+            whole.fetchBlocks(fetches);
+            keep(ReadAhead.prefetch(sheet.changes(), Rows.RULES_ROW * from, Rows.RULES_ROW * (from + count)));
+            for (int i = 0, fetched = 0; i < count; i++) {
+                fetched = i < fetched ? fetched : prefetch(i, count);
                 push(lists[i], sheet.changes(), Rows.RULES_ROW * (from + i));
             }
         }
     }
 
-    private void prefetch(int from, int count) {
-        long[] words = whole.words();
-        long[] rows = sheet.changes();
-        for (int i = 0; i < count; i++) {
-            keep(whole.length(lists[i]));
-            keep(rows[Rows.RULES_ROW * (from + i)]);
-        }
-        for (int i = 0; i < count; i++) {
-            int length = whole.length(lists[i]);
+    /** Reads one or more of the batch's lists ahead, and returns the index of the first that it left. */
+    private int prefetch(int first, int count) {
+        int next = first;
+        for (int words = 0; next < count && words < READ_AHEAD; next++) {
+            int length = Math.min(whole.length(lists[next]), READ_AHEAD);
             if (length > 0) {
-                int start = whole.start(lists[i]);
-                keep(words[start]);
-                keep(words[start + Math.min(length - 1, 8)]);
-                keep(words[start + Math.min(length - 1, 16)]);
-                keep(words[start + Math.min(length - 1, 24)]);
+                fetches.addRange(whole.start(lists[next]), length);
+                words += length;
             }
         }
+        fetches.readFrom(whole.words());
+        return next;
     }
 
     private void push(int list, long[] rows, int row) {

@@ -72,7 +72,7 @@ public final class Revaluation implements TileSweeper {
         if (scope == Scope.NOTHING) {
             return;
         }
-        store.holders.push();
+        
         Sums sums = store.swept.beginRound();
         collect(shares, sums);
         own.sweep(Streams.AFTER_TILES, sums);
@@ -88,6 +88,8 @@ public final class Revaluation implements TileSweeper {
             }
             store.swept.endPartialRound();
         }
+        // The totals have just been read in order, so the holders find them in the cache.
+        store.holders.push();
         reviewSizes();
         if (!sheet.regrouped().isEmpty()) {
             new Regrouping(sheet, store).run();

@@ -14,10 +14,12 @@ import org.shortfall.margin.sheet.Sheet;
  * overflow, and each option's premium is its value.
  */
 final class StreamLoops {
-    /** The width of a record that has one cover and nothing else, and its word of counts. */
-    static final int VERTICAL_WIDTH = 3 + PairedRecords.COVER_LENGTH;
+    /** The width of a record that has one cover and nothing else. */
+    private static final int VERTICAL_WIDTH = 3 + PairedRecords.COVER_LENGTH;
 
-    static final long VERTICAL_COUNTS = 1 << 16;
+    // The words of counts of records that have nothing else.
+    private static final long ONE_SPREAD = 1L << 16;
+    private static final long ONE_STRADDLE = 1L << 32;
 
     private StreamLoops() {}
 
@@ -54,9 +56,9 @@ final class StreamLoops {
         return start;
     }
 
-    static int verticals(long[] words, int from, int to, long[] rows, long mostUnits, long[] cells) {
+    private static int verticals(long[] words, int from, int to, long[] rows, long mostUnits, long[] cells) {
         int at = from;
-        for (; at < to && words[at + 1] == VERTICAL_COUNTS; at += VERTICAL_WIDTH) {
+        for (; at < to && words[at + 1] == ONE_SPREAD; at += VERTICAL_WIDTH) {
             long units = words[at + 2] >> 32;
             int sold = (int) words[at + 2];
             int bought = (int) words[at + 3];
@@ -70,8 +72,78 @@ final class StreamLoops {
         return at;
     }
 
-    /** It leaves records that have a collar or a conversion. */
+    /** Chooses the loop by the first record's strategies. Nested loops cost more than the figures do, so the usual shapes have none. */
     static int paired(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
+        long counts = words[from + 1];
+        int lone = (int) counts & 1;
+        if (counts == ONE_SPREAD && width == VERTICAL_WIDTH) {
+            return verticals(words, from, to, rows, mostUnits, cells);
+        } else if (counts - lone == ONE_SPREAD && width - lone <= VERTICAL_WIDTH + PairedRecords.COVER_LENGTH) {
+            return shortSpreads(words, from, to, width, rows, mostUnits, cells);
+        } else if (counts - lone == ONE_STRADDLE) {
+            return straddles(words, from, to, width, rows, mostUnits, cells);
+        }
+        return anyStrategies(words, from, to, width, rows, mostUnits, cells);
+    }
+
+    /** For records with a spread of one or two covers, and at most one lone leg. */
+    private static int shortSpreads(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
+        long counts = words[from + 1];
+        int start = from;
+        for (; start < to && words[start + 1] == counts; start += width) {
+            int at = start + width - 1 - PairedRecords.COVER_LENGTH;
+            long units = words[at] >> 32;
+            long premium = rows[(int) words[at]] + rows[(int) words[at + 1]];
+            long apart = rows[(int) words[at] + 1] + rows[(int) words[at + 1] + 1] - premium;
+            long value = units * premium;
+            long maintenance = units * Branchless.min(words[at + 2], apart);
+            if (width >= VERTICAL_WIDTH + PairedRecords.COVER_LENGTH) {
+                long leg = words[at - 3];
+                premium = rows[(int) leg] + rows[(int) words[at - 2]];
+                apart = rows[(int) leg + 1] + rows[(int) words[at - 2] + 1] - premium;
+                units += leg >> 32;
+                value += (leg >> 32) * premium;
+                maintenance += (leg >> 32) * Branchless.min(words[at - 1], apart);
+            }
+            long charge = value + Branchless.min(maintenance, words[at + 3]);
+            if (counts != ONE_SPREAD) {
+                long leg = words[start + 2];
+                units += leg >> 32;
+                value += (leg >> 32) * rows[(int) leg];
+                charge += (leg >> 32) * rows[(int) leg + 1];
+            }
+            if (units > mostUnits || !Sums.tryAdd(cells, words[start], value, charge)) {
+                break;
+            }
+        }
+        return start;
+    }
+
+    /** For records with one straddle, and at most one lone leg. */
+    private static int straddles(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
+        long counts = words[from + 1];
+        int start = from;
+        for (; start < to && words[start + 1] == counts; start += width) {
+            int call = (int) words[start + width - 2];
+            int put = (int) words[start + width - 1];
+            long units = words[start + width - 2] >> 32;
+            long value = units * (rows[call] + rows[put]);
+            long charge = units * RecordValuer.straddleCharge(rows, call, put);
+            if (counts != ONE_STRADDLE) {
+                long leg = words[start + 2];
+                units += leg >> 32;
+                value += (leg >> 32) * rows[(int) leg];
+                charge += (leg >> 32) * rows[(int) leg + 1];
+            }
+            if (units > mostUnits || !Sums.tryAdd(cells, words[start], value, charge)) {
+                break;
+            }
+        }
+        return start;
+    }
+
+    /** It leaves records that have a collar or a conversion. */
+    private static int anyStrategies(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
         int start = from;
         for (int one = Loops.step; start < to && count(words[start + 1], PairedRecords.COLLARS) == 0; start += width) {
             long counts = words[start + 1];

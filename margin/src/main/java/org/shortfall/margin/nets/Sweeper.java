@@ -89,9 +89,7 @@ final class Sweeper {
                         ? StreamLoops.loneLegs(words, from, to, rows, mostUnits, cells)
                         : StreamLoops.unpaired(words, from, to, width, rows, mostUnits, cells);
             case Place.PAIRED ->
-                width == StreamLoops.VERTICAL_WIDTH && words[from + 1] == StreamLoops.VERTICAL_COUNTS
-                        ? StreamLoops.verticals(words, from, to, rows, mostUnits, cells)
-                        : StreamLoops.paired(words, from, to, width, rows, mostUnits, cells);
+                 StreamLoops.paired(words, from, to, width, rows, mostUnits, cells);
             case Place.FUTURES -> StreamLoops.futures(words, from, to, width, rows, cells);
             case Place.CLASS ->
                 !Simd.ENABLED || ClassRecords.keepsSums(width)
