@@ -96,7 +96,7 @@ final class ClassRecords {
         } else {
             int count = copyLegsExcept(words, first, end, leg);
             legWords[count] = Legs.word(after, row);
-            int tile = form == Place.CLASS ? streams.tile(Place.block(place)) : catalogue.tile(instrument);
+            int tile = streams.tile(Place.block(place));
             streams.remove(place);
             store(
                     key,
@@ -161,10 +161,7 @@ final class ClassRecords {
     private void store(long key, int form, long membership, int tile, int count) {
         int width =
                 headerLength(form) + (count > MOST_LEGS_WITHOUT_SUMS ? ClassSums.LENGTH : 0) + Streams.padded(count);
-        // Only its owner can add a class to its group, but it too does best to take one tile's classes together.
-        int at = form == Place.CLASS
-                ? streams.add(key, form, tile, width, 0)
-                : streams.add(key, form, Streams.AFTER_TILES, width, Math.floorMod(tile, Streams.VARIANTS));
+        int at = streams.add(key, form, tile, width, 0);
         if (form == Place.GROUPED_CLASS) {
             streams.words()[at + 1] = membership;
         }

@@ -2,6 +2,7 @@ package org.shortfall.margin.nets;
 
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.accounts.ReadAhead;
 import org.shortfall.margin.sheet.Rows;
 import org.shortfall.margin.sheet.Sheet;
@@ -15,51 +16,71 @@ final class GroupedClasses {
     private static final int WORDS = 256;
 
     private final Sheet sheet;
+    private final Streams streams;
     private final Groups groups;
+    private final LongArrayList tooLarge;
     private final Fetches ofRows = new Fetches(4 * WORDS);
     private final Fetches ofSlots = new Fetches(WORDS + 3);
-    /** The streams of one variant, whose rows are usually in one tile. */
-    private final IntArrayList ofTile = new IntArrayList();
 
     private final long[] scratch = new long[ClassSums.LENGTH];
 
-    GroupedClasses(Sheet sheet, Groups groups) {
+    /** How many tiles the present round has swept. */
+    private int sweptTiles;
+
+    /** @param tooLarge receives the keys of the classes that are too large for longs */
+    GroupedClasses(Sheet sheet, Streams streams, Groups groups, LongArrayList tooLarge) {
         this.sheet = sheet;
+        this.streams = streams;
         this.groups = groups;
+        this.tooLarge = tooLarge;
     }
 
-    /** Adds every class to its group, and lists the keys of those that are too large. */
-    void sweep(Streams streams, LongArrayList tooLarge) {
-        IntArrayList all = streams.ofTile(Streams.AFTER_TILES);
-        for (int i = 0; i < all.size(); i++) {
-            int stream = all.getInt(i);
-            if (streams.form(stream) == Place.GROUPED_CLASS && streams.slab().length(stream) > 0) {
-                ofTile.addInt(stream);
-            }
-            if (!ofTile.isEmpty()
-                    && (i + 1 == all.size() || streams.variant(all.getInt(i + 1)) != streams.variant(stream))) {
-                sweepTile(streams, tooLarge);
-                ofTile.clear();
-            }
+    /** Adds the classes of the round's next tile to their groups. The caller has just read its rows. */
+    void sweepCachedTile(int tile) {
+        Invariants.check(tile == sweptTiles, "grouped classes are swept in the order of their tiles");
+        clearGroupsIfFirst();
+        sweepTile(sweptTiles++, true);
+    }
+
+    /** Ends the round, in which every class has then been added to its group once. */
+    void sweepRemainingTiles() {
+        clearGroupsIfFirst();
+        for (int tile = sweptTiles; tile <= streams.lastTile(); tile++) {
+            sweepTile(tile, sheet.prefetchIfDense(tile, wordsIn(tile)));
+        }
+        sweepTile(Streams.AFTER_TILES, false);
+        sweptTiles = 0;
+    }
+
+    private void clearGroupsIfFirst() {
+        if (sweptTiles == 0) {
+            groups.beginRound();
         }
     }
 
-    private void sweepTile(Streams streams, LongArrayList tooLarge) {
-        Slab slab = streams.slab();
-        long length = 0;
-        for (int i = 0; i < ofTile.size(); i++) {
-            length += slab.length(ofTile.getInt(i));
-        }
-        int first = ofTile.getInt(0);
-        long leg = slab.words()[slab.start(first) + ClassRecords.firstLeg(Place.GROUPED_CLASS, streams.width(first))];
-        boolean hasRows = sheet.prefetchIfDense(sheet.catalogue().tile(sheet.instrumentAt((int) leg)), length);
+    private long wordsIn(int tile) {
+        IntArrayList ofTile = streams.ofTile(tile);
+        long words = 0;
         for (int i = 0; i < ofTile.size(); i++) {
             int stream = ofTile.getInt(i);
-            sweep(slab.words(), slab.start(stream), slab.end(stream), streams.width(stream), hasRows, tooLarge);
+            words +=
+                    streams.form(stream) == Place.GROUPED_CLASS ? streams.slab().length(stream) : 0;
+        }
+        return words;
+    }
+
+    private void sweepTile(int tile, boolean hasRows) {
+        IntArrayList ofTile = streams.ofTile(tile);
+        Slab slab = streams.slab();
+        for (int i = 0; i < ofTile.size(); i++) {
+            int stream = ofTile.getInt(i);
+            if (streams.form(stream) == Place.GROUPED_CLASS) {
+                sweep(slab.words(), slab.start(stream), slab.end(stream), streams.width(stream), hasRows);
+            }
         }
     }
 
-    private void sweep(long[] words, int from, int to, int width, boolean hasRows, LongArrayList tooLarge) {
+    private void sweep(long[] words, int from, int to, int width, boolean hasRows) {
         int step = Math.ceilDiv(WORDS, width) * width;
         for (int start = from; start < to; start += step) {
             int end = Math.min(to, start + step);
@@ -70,7 +91,7 @@ final class GroupedClasses {
             if (!hasRows) {
                 prefetchRows(words, start, end, width);
             }
-            add(words, start, end, width, tooLarge);
+            add(words, start, end, width);
         }
     }
 
@@ -85,7 +106,7 @@ final class GroupedClasses {
         ofRows.readFrom(sheet.rows());
     }
 
-    private void add(long[] words, int from, int to, int width, LongArrayList tooLarge) {
+    private void add(long[] words, int from, int to, int width) {
         boolean keepsSums = ClassRecords.keepsSums(width);
         int firstLeg = ClassRecords.firstLeg(Place.GROUPED_CLASS, width);
         long[] sums = keepsSums ? words : scratch;

@@ -12,6 +12,7 @@ public final class Revaluation implements TileSweeper {
     private final Totals totals;
     private final NetStore store;
     private final Sweeper own;
+    private final GroupedClasses groupedClasses;
 
     // By thread.
     private final @Nullable Share[] shares;
@@ -33,17 +34,23 @@ public final class Revaluation implements TileSweeper {
         this.totals = totals;
         this.store = store;
         own = newSweeper();
+        groupedClasses = new GroupedClasses(sheet, store.streams, store.groups, own.tooLarge);
         shares = new Share[sheet.threads()];
         withdrawals = new Share[sheet.threads()];
     }
 
     private Sweeper newSweeper() {
-        return new Sweeper(sheet, store.streams, totals, store.groups);
+        return new Sweeper(sheet, store.streams, totals);
     }
 
     @Override
     public long sweepTile(int tile, int thread) {
         return sweep(tile, shares, thread);
+    }
+
+    @Override
+    public void sweepGroups(int tile) {
+        groupedClasses.sweepCachedTile(tile);
     }
 
     @Override
@@ -72,19 +79,19 @@ public final class Revaluation implements TileSweeper {
         if (scope == Scope.NOTHING) {
             return;
         }
-        
+
         Sums sums = store.swept.beginRound();
         collect(shares, sums);
         own.sweep(Streams.AFTER_TILES, sums);
         if (scope == Scope.ALL_TILES) {
-            sweepGroups(sums);
+            finishGroups(sums);
             store.swept.endRound();
         } else {
             Sums withdrawn = store.swept.beginWithdrawal();
             collect(withdrawals, withdrawn);
             if (sheet.hasGroupedChange()) {
                 store.groups.addAllTo(withdrawn);
-                sweepGroups(sums);
+                finishGroups(sums);
             }
             store.swept.endPartialRound();
         }
@@ -105,10 +112,9 @@ public final class Revaluation implements TileSweeper {
         }
     }
 
-    private void sweepGroups(Sums sums) {
-        store.groups.beginRound();
+    private void finishGroups(Sums sums) {
+        groupedClasses.sweepRemainingTiles();
         store.groupedStocks.push();
-        own.sweepGroupedClasses();
         store.groups.addAllTo(sums);
     }
 

@@ -87,7 +87,8 @@ final class StreamLoops {
     }
 
     /** For records with a spread of one or two covers, and at most one lone leg. */
-    private static int shortSpreads(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
+    private static int shortSpreads(
+            long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
         long counts = words[from + 1];
         int start = from;
         for (; start < to && words[start + 1] == counts; start += width) {
@@ -143,7 +144,8 @@ final class StreamLoops {
     }
 
     /** It leaves records that have a collar or a conversion. */
-    private static int anyStrategies(long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
+    private static int anyStrategies(
+            long[] words, int from, int to, int width, long[] rows, long mostUnits, long[] cells) {
         int start = from;
         for (int one = Loops.step; start < to && count(words[start + 1], PairedRecords.COLLARS) == 0; start += width) {
             long counts = words[start + 1];

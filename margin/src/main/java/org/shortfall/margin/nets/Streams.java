@@ -18,8 +18,6 @@ final class Streams {
     /** Stands for the tile of a record that only its owner may sweep, once every tile has been written. */
     static final int AFTER_TILES = TileSweeper.AFTER_TILES;
 
-    static final int VARIANTS = 256;
-
     private static final int EXACT_LENGTHS = 8;
     private static final IntArrayList NO_STREAMS = new IntArrayList();
 
@@ -64,6 +62,11 @@ final class Streams {
         return slab.words();
     }
 
+    /** No later tile has a stream. */
+    int lastTile() {
+        return byTile.size() - 2;
+    }
+
     IntArrayList ofTile(int tile) {
         return tile + 1 < byTile.size() ? byTile.get(tile + 1) : NO_STREAMS;
     }
@@ -81,10 +84,6 @@ final class Streams {
         return (shapes.getLong(stream) & 16) != 0;
     }
 
-    int variant(int stream) {
-        return (int) variantOf(shapes.getLong(stream));
-    }
-
     int tile(int stream) {
         return (int) (shapes.getLong(stream) >> 40);
     }
@@ -92,7 +91,7 @@ final class Streams {
     /**
      * Adds a record of a key and zeros, and returns its index in {@link #words}.
      *
-     * @param variant under {@link #VARIANTS}. It keeps apart records of one form and width, and a tile's streams are swept in its order
+     * @param variant under 256. It keeps apart records of one form and width
      */
     int add(long key, int form, int tile, int width, int variant) {
         boolean countsExempt = form != Place.FUTURES && totals.hasExempt(NetKey.sleeve(key));
@@ -112,10 +111,6 @@ final class Streams {
         slab.vacate(place, width(Place.block(place)));
     }
 
-    private static long variantOf(long shape) {
-        return shape >> 5 & (VARIANTS - 1);
-    }
-
     private int open(long shape, int tile) {
         int stream = shapes.size();
         shapes.addLong(shape);
@@ -123,12 +118,7 @@ final class Streams {
         while (byTile.size() <= tile + 1) {
             byTile.add(new IntArrayList());
         }
-        IntArrayList ofTile = byTile.get(tile + 1);
-        int at = ofTile.size();
-        while (at > 0 && variantOf(shapes.getLong(ofTile.getInt(at - 1))) > variantOf(shape)) {
-            at--;
-        }
-        ofTile.addInt(at, stream);
+        byTile.get(tile + 1).addInt(stream);
         return stream;
     }
 }

@@ -18,27 +18,21 @@ final class Sweeper {
     private final Sheet sheet;
     private final Streams streams;
     private final Totals totals;
-    private final GroupedClasses groupedClasses;
     private final RecordValuer valuer;
     private final long[] classSums = new long[ClassSums.LENGTH];
 
     /** For the tile in hand: see {@link Sheet#mostUnits}. */
     private long mostUnits;
 
-    Sweeper(Sheet sheet, Streams streams, Totals totals, Groups groups) {
+    Sweeper(Sheet sheet, Streams streams, Totals totals) {
         this.sheet = sheet;
         this.streams = streams;
         this.totals = totals;
-        groupedClasses = new GroupedClasses(sheet, groups);
+
         valuer = new RecordValuer(sheet);
     }
 
-    /** Adds each class that is in a group to that group. Only the book's own thread may call it. */
-    void sweepGroupedClasses() {
-        groupedClasses.sweep(streams, tooLarge);
-    }
-
-    /** Adds all the tile's other records to the sums, and returns about how many words they have. */
+    /** Adds the tile's records to the sums, except classes in groups. Returns how many words all its records have. */
     long sweep(int tile, Sums sums) {
         IntArrayList ofTile = streams.ofTile(tile);
         Slab slab = streams.slab();
@@ -88,8 +82,7 @@ final class Sweeper {
                 width == 2
                         ? StreamLoops.loneLegs(words, from, to, rows, mostUnits, cells)
                         : StreamLoops.unpaired(words, from, to, width, rows, mostUnits, cells);
-            case Place.PAIRED ->
-                 StreamLoops.paired(words, from, to, width, rows, mostUnits, cells);
+            case Place.PAIRED -> StreamLoops.paired(words, from, to, width, rows, mostUnits, cells);
             case Place.FUTURES -> StreamLoops.futures(words, from, to, width, rows, cells);
             case Place.CLASS ->
                 !Simd.ENABLED || ClassRecords.keepsSums(width)
