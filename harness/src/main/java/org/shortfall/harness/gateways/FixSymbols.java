@@ -13,6 +13,7 @@ import org.shortfall.model.Kind;
 /** The fields by which a report names each instrument. An option goes by its terms, unless they fit another too. */
 final class FixSymbols {
     private final Map<String, String> fields = new HashMap<>();
+    private final WireText strike = new WireText(FixWriter.TIME_PATTERN);
 
     /** @param byTerms false if terms change during the run */
     FixSymbols(WorkloadInstruments instruments, boolean byTerms) {
@@ -31,7 +32,7 @@ final class FixSymbols {
         return "55=" + instrument.instrument() + FixWriter.SOH;
     }
 
-    private static String termsOf(Instrument instrument) {
+    private String termsOf(Instrument instrument) {
         LocalDate expiry = instrument.expiry();
         if (!instrument.kind().isOption() || expiry == null) {
             return nameOf(instrument);
@@ -41,7 +42,7 @@ final class FixSymbols {
                         instrument.underlying(),
                         expiry.format(DateTimeFormatter.BASIC_ISO_DATE),
                         instrument.kind() == Kind.CALL ? "1" : "0",
-                        WireText.price(new StringBuilder(), instrument.strike()))
+                        strike.clear().price(instrument.strike()))
                 .replace('|', FixWriter.SOH);
     }
 }

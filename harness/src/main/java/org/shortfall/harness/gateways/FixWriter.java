@@ -20,21 +20,23 @@ final class FixWriter {
     static final char SOH = '\001';
     static final int BOOK_TAG = 5001;
 
+    static final String TIME_PATTERN = "uuuuMMdd-HH:mm:ss";
     private static final int HEARTBEAT_S = 30;
+    private static final int MOST_UNSENT_BYTES = 1 << 16;
 
     private final OutputStream out;
     private final String compIds;
     private final FixSymbols symbols;
     private final FillRoute route;
-    private final WireText text = new WireText("uuuuMMdd-HH:mm:ss");
-    private final StringBuilder body = new StringBuilder();
-    private final StringBuilder sendingTime = new StringBuilder();
+    private final WireText unsent = new WireText(TIME_PATTERN);
+    private final WireText body = new WireText(TIME_PATTERN);
+    private final WireText sendingTime = new WireText(TIME_PATTERN);
     private LocalDate tradeDate = LocalDate.EPOCH;
     private String tradeDateText = "";
 
     FixWriter(OutputStream socket, String sender, FixSymbols symbols, FillRoute route) {
         this.route = route;
-        out = new BufferedOutputStream(socket, 1 << 16);
+        out = socket;
         compIds = SOH + "49=" + sender + SOH + "56=" + FixSession.DEFAULT_TARGET + SOH + "34=";
         this.symbols = symbols;
     }
@@ -42,10 +44,10 @@ final class FixWriter {
     /** The first of a run starts a new numbering. */
     void logon(int number, String password) throws IOException {
         begin('A', number, false)
-                .append("98=0\001108=" + HEARTBEAT_S + "\001554=")
-                .append(password)
-                .append(SOH);
-        body.append(number == 1 ? "141=Y\001" : "");
+                .add("98=0\001108=" + HEARTBEAT_S + "\001554=")
+                .add(password)
+                .add(SOH);
+        body.add(number == 1 ? "141=Y\001" : "");
         end();
     }
 
@@ -56,18 +58,18 @@ final class FixWriter {
 
     /** Its id is its own number. */
     void testRequest(int number) throws IOException {
-        begin('1', number, false).append("112=").append(number).append(SOH);
+        begin('1', number, false).add("112=").whole(number).add(SOH);
         end();
     }
 
     void heartbeat(int number, String testRequestId) throws IOException {
-        begin('0', number, false).append("112=").append(testRequestId).append(SOH);
+        begin('0', number, false).add("112=").add(testRequestId).add(SOH);
         end();
     }
 
     /** Stands for the messages from its own number to just before {@code to}. */
     void gapFill(int number, int to) throws IOException {
-        begin('4', number, true).append("123=Y\00136=").append(to).append(SOH);
+        begin('4', number, true).add("123=Y\00136=").whole(to).add(SOH);
         end();
     }
 
@@ -87,76 +89,70 @@ final class FixWriter {
             tradeDate = id.tradeDate();
             tradeDateText = tradeDate.format(DateTimeFormatter.BASIC_ISO_DATE);
         }
-        begin('8', number, again).append("37=O").append(id.execId());
-        body.append("\00117=")
-                .append(id.execId())
-                .append(isFill ? "\001150=F\00139=2\0011=" : "\001150=0\00139=0\0011=")
-                .append(id.account());
+        begin('8', number, again).add("37=O").add(id.execId());
+        body.add("\00117=")
+                .add(id.execId())
+                .add(isFill ? "\001150=F\00139=2\0011=" : "\001150=0\00139=0\0011=")
+                .add(id.account());
         if (!fill.book().isEmpty()) {
-            body.append("\001" + BOOK_TAG + "=").append(fill.book());
+            body.add("\001" + BOOK_TAG + "=").add(fill.book());
         }
-        body.append(SOH).append(symbols.of(fill.instrument())).append(id.side() == Side.BUY ? "54=1" : "54=2");
+        body.add(SOH).add(symbols.of(fill.instrument())).add(id.side() == Side.BUY ? "54=1" : "54=2");
         long size = fill.size();
         long filled = isFill ? size : 0;
         long price = isFill ? fill.price() : 0;
-        body.append("\00138=")
-                .append(size)
-                .append("\00132=")
-                .append(filled)
-                .append("\00114=")
-                .append(filled);
-        WireText.price(body.append("\001151=").append(size - filled).append("\00115=USD\00131="), price);
-        WireText.price(body.append("\0016="), price).append("\00175=").append(tradeDateText);
+        body.add("\00138=")
+                .whole(size)
+                .add("\00132=")
+                .whole(filled)
+                .add("\00114=")
+                .whole(filled);
+        body.add("\001151=").whole(size - filled).add("\00115=USD\00131=").price(price);
+        body.add("\0016=").price(price).add("\00175=").add(tradeDateText);
         if (isFill && route == FillRoute.REALISTIC_FIX) {
             appendDetails(id.execId());
         }
-        text.time(body.append("\00160="), fill.timeNs()).append(SOH);
+        body.add("\00160=").time(fill.timeNs()).add(SOH);
         end();
     }
 
     /** An ExecID ends with its fill's number. */
     private void appendDetails(String execId) {
-        body.append("\0011003=T").append(execId);
+        body.add("\0011003=T").add(execId);
         long cents = route.commissionCents(Character.digit(execId.charAt(execId.length() - 1), 10));
         if (cents != 0) {
-            WireText.price(body.append("\00113=3\00112="), cents * WorkloadInstruments.CENT);
+            body.add("\00113=3\00112=").price(cents * WorkloadInstruments.CENT);
         }
     }
 
     void flush() throws IOException {
-        out.flush();
-        sendingTime.setLength(0);
+        unsent.writeTo(out);
+        unsent.clear();
+        sendingTime.clear();
     }
 
-    private StringBuilder begin(char type, int number, boolean again) {
-        if (sendingTime.isEmpty()) {
-            text.time(sendingTime, Clock.SYSTEM.wallNs());
+    private WireText begin(char type, int number, boolean again) {
+        if (sendingTime.length() == 0) {
+            sendingTime.time(Clock.SYSTEM.wallNs());
         }
-        body.setLength(0);
-        body.append("35=")
-                .append(type)
-                .append(compIds)
-                .append(number)
-                .append("\00152=")
-                .append(sendingTime);
+        body.clear();
+        body.add("35=")
+                .add(type)
+                .add(compIds)
+                .whole(number)
+                .add("\00152=")
+                .add(sendingTime);
         if (again) {
-            body.append("\00143=Y\001122=").append(sendingTime);
+            body.add("\00143=Y\001122=").add(sendingTime);
         }
-        return body.append(SOH);
+        return body.add(SOH);
     }
 
     private void end() throws IOException {
-        byte[] message = ("8=FIX.4.4\0019=" + body.length() + SOH + body).getBytes(ISO_8859_1);
-        int sum = 0;
-        for (byte each : message) {
-            sum += each;
+        int start = unsent.length();
+        int sum = unsent.add("8=FIX.4.4\0019=").whole(body.length()).add(SOH).add(body).sumFrom(start);
+        if (unsent.add("10=").digits(sum % 256, 3).add(SOH).length() >= MOST_UNSENT_BYTES) {
+            flush();
         }
-        sum %= 256;
-        out.write(message);
-        out.write(new byte[] {'1', '0', '=', digit(sum / 100), digit(sum / 10), digit(sum), SOH});
-    }
-
-    private static byte digit(int number) {
-        return (byte) ('0' + number % 10);
     }
 }

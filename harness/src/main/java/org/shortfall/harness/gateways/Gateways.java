@@ -1,5 +1,6 @@
 package org.shortfall.harness.gateways;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ public final class Gateways {
     private final Consumer<String> onWrong;
     private final @Nullable SSLContext tls;
     private int opened;
+    private @Nullable CompletableFuture<FixSymbols> symbols;
 
     /** {@code onWrong} hears, on any thread, of each input that is refused. */
     public Gateways(ClusterFolder folder, String site, Consumer<String> onWrong) {
@@ -95,11 +97,16 @@ public final class Gateways {
         int siteIndex = folder.config().sites().indexOf(folder.config().site(site));
         String sender =
                 FIX_SESSIONS.get(siteIndex * FIX_SESSIONS_PER_SITE + index).senderCompId();
+        if (symbols == null) {
+            // The run's clock is running. Made one after another, the sites' symbols would hold its start up for seconds.
+            symbols = CompletableFuture.supplyAsync(
+                    () -> new FixSymbols(workload.instruments(), !termsChange), Thread::startVirtualThread);
+        }
         return new FixCounterparty(
                         sender,
                         folder.adminToken(),
                         new Dialler(ownNodesFirst(), NodeConfig::fixPort, tls),
-                        new FixSymbols(workload.instruments(), !termsChange),
+                        symbols,
                         route,
                         new FixHistory(workload.shape().scale()),
                         onWrong)

@@ -26,7 +26,6 @@ final class HttpFeed implements FeedPublisher {
     private final String name;
     private final HttpPoster poster;
     private final Consumer<String> onWrong;
-    private final WireText text = new WireText(HttpPoster.TIME_PATTERN);
     private volatile Optional<String> problem = Optional.empty();
     private volatile boolean closed;
 
@@ -118,7 +117,7 @@ final class HttpFeed implements FeedPublisher {
     }
 
     private void publishAll() throws InterruptedException {
-        StringBuilder body = new StringBuilder();
+        WireText body = new WireText(HttpPoster.TIME_PATTERN);
         boolean image = true;
         try (poster) {
             for (long sequence = 1; !closed; sequence++) {
@@ -151,16 +150,16 @@ final class HttpFeed implements FeedPublisher {
         return message;
     }
 
-    private StringBuilder write(Message message, long sequence, boolean image, StringBuilder out) {
-        out.setLength(0);
-        out.append("{\"feed\":\"").append(name).append("\",\"sequence\":").append(sequence);
-        text.time(out.append(",\"image\":").append(image).append(",\"time\":\""), message.watermarkNs);
-        out.append("Z\",\"ticks\":[");
+    private WireText write(Message message, long sequence, boolean image, WireText out) {
+        out.clear();
+        out.add("{\"feed\":\"").add(name).add("\",\"sequence\":").whole(sequence);
+        out.add(",\"image\":").add(Boolean.toString(image)).add(",\"time\":\"").time(message.watermarkNs);
+        out.add("Z\",\"ticks\":[");
         for (int row = 0; row < message.names.length; row++) {
-            out.append(row == 0 ? "" : ",").append("{\"instrument\":\"").append(message.names[row]);
-            WireText.price(out.append("\",\"price\":\""), message.prices[row]);
-            text.time(out.append("\",\"time\":\""), message.timesNs[row]).append("Z\"}");
+            out.add(row == 0 ? "" : ",").add("{\"instrument\":\"").add(message.names[row]);
+            out.add("\",\"price\":\"").price(message.prices[row]);
+            out.add("\",\"time\":\"").time(message.timesNs[row]).add("Z\"}");
         }
-        return out.append("]}");
+        return out.add("]}");
     }
 }

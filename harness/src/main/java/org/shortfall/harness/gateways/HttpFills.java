@@ -46,18 +46,17 @@ final class HttpFills implements FillGateway {
     }
 
     private void postAll(HttpPoster poster) throws InterruptedException {
-        WireText text = new WireText(HttpPoster.TIME_PATTERN);
-        StringBuilder body = new StringBuilder();
+        WireText body = new WireText(HttpPoster.TIME_PATTERN);
         try (poster) {
             while (true) {
                 List<Parcel> parcels = outbox.take(Duration.ofDays(1));
-                body.setLength(0);
+                body.clear();
                 for (Parcel parcel : parcels) {
                     // A parcel's fills are all of one run, and so of one date.
                     String date = parcel.fills().getFirst().id().tradeDate().toString();
-                    parcel.fills().forEach(fill -> write(fill, date, text, body.append(body.isEmpty() ? '[' : ',')));
+                    parcel.fills().forEach(fill -> write(fill, date, body.add(body.length() == 0 ? '[' : ',')));
                 }
-                Reply reply = poster.post(body.append(']'));
+                Reply reply = poster.post(body.add(']'));
                 for (; reply.status() == HttpPoster.TRY_AGAIN; reply = poster.post(body)) {
                     Thread.sleep(Sender.RETRY_PAUSE);
                 }
@@ -66,20 +65,20 @@ final class HttpFills implements FillGateway {
         }
     }
 
-    private static void write(Execution fill, String date, WireText text, StringBuilder out) {
+    private static void write(Execution fill, String date, WireText out) {
         ExecutionId id = fill.id();
-        out.append("{\"source\":\"").append(id.source());
-        out.append("\",\"trade_date\":\"").append(date);
-        out.append("\",\"exec_id\":\"").append(id.execId());
-        out.append("\",\"account\":\"").append(id.account());
+        out.add("{\"source\":\"").add(id.source());
+        out.add("\",\"trade_date\":\"").add(date);
+        out.add("\",\"exec_id\":\"").add(id.execId());
+        out.add("\",\"account\":\"").add(id.account());
         if (!fill.book().isEmpty()) {
-            out.append("\",\"book\":\"").append(fill.book());
+            out.add("\",\"book\":\"").add(fill.book());
         }
-        out.append(id.side() == Side.BUY ? "\",\"side\":\"buy" : "\",\"side\":\"sell");
-        out.append("\",\"instrument\":\"").append(fill.instrument());
-        out.append("\",\"quantity\":").append(fill.size());
-        WireText.price(out.append(",\"price\":\""), fill.price());
-        text.time(out.append("\",\"time\":\""), fill.timeNs()).append("Z\"}");
+        out.add(id.side() == Side.BUY ? "\",\"side\":\"buy" : "\",\"side\":\"sell");
+        out.add("\",\"instrument\":\"").add(fill.instrument());
+        out.add("\",\"quantity\":").whole(fill.size());
+        out.add(",\"price\":\"").price(fill.price());
+        out.add("\",\"time\":\"").time(fill.timeNs()).add("Z\"}");
     }
 
     private void settle(List<Parcel> parcels, Reply reply) {

@@ -32,6 +32,7 @@ final class HttpPoster implements AutoCloseable {
 
     private final Dialler dialler;
     private final String head;
+    private final WireText request = new WireText(TIME_PATTERN);
     private @Nullable Socket socket;
     private InputStream in = InputStream.nullInputStream();
 
@@ -41,14 +42,14 @@ final class HttpPoster implements AutoCloseable {
                 + "\r\nContent-Type: application/json\r\nContent-Length: ";
     }
 
-    /** A connection that fails counts as a 503, and the next call goes to another node. The body must be ASCII. */
-    Reply post(CharSequence body) {
+    /** A connection that fails counts as a 503, and the next call goes to another node. */
+    Reply post(WireText body) {
         try {
             if (socket == null) {
                 socket = dialler.next(SILENCE);
                 in = new BufferedInputStream(socket.getInputStream());
             }
-            socket.getOutputStream().write((head + body.length() + "\r\n\r\n" + body).getBytes(ISO_8859_1));
+            request.clear().add(head).whole(body.length()).add("\r\n\r\n").add(body).writeTo(socket.getOutputStream());
             return readReply();
         } catch (IOException e) {
             close();
