@@ -48,8 +48,7 @@
       <version>${fix-messages.version}</version>
       <scope>provided</scope>
     </dependency>
-    <!-- 2.2.9, which the engine brings, can send TLS records out of order. The engine's SocketUseSSL does not work with
-         this version, so sessions add MINA's filter themselves. -->
+    <!-- Only the tests' counterparties use MINA. Version 2.2.9, which the engine brings, can send TLS records out of order. -->
     <dependency>
       <groupId>org.apache.mina</groupId>
       <artifactId>mina-core</artifactId>

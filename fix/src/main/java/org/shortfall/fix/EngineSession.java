@@ -47,7 +47,7 @@ record EngineSession(Session session) {
         session.send(message);
     }
 
-    /** For a connection that closed just as the engine was given it, and that the engine would keep until it timed out. */
+    /** Tells the engine that its connection has closed. */
     void disconnect() {
         try {
             session.disconnect("the connection has closed", false);
@@ -91,15 +91,6 @@ record EngineSession(Session session) {
         Message message = ofType(MsgType.LOGOUT);
         message.setString(Text.FIELD, reason);
         session.send(message);
-    }
-
-    /** The engine dials only while this is set. It would log a connection out if it were cleared, so it stays set while there is one. */
-    void setDialling(boolean dials) {
-        if (dials || isConnected()) {
-            session.logon();
-        } else {
-            session.logout();
-        }
     }
 
     /** A Heartbeat as from the counterparty. The engine sees no reports, and would take a busy session for a dead one. */

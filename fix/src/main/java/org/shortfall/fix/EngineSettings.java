@@ -3,20 +3,14 @@ package org.shortfall.fix;
 import java.util.List;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.cluster.NodeConfig;
-import quickfix.Acceptor;
 import quickfix.Initiator;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
-import quickfix.mina.NetworkingOptions;
 
 /** The cluster's FIX sessions, in QuickFIX/J's terms. */
 final class EngineSettings {
-    /** Replies that a counterparty leaves unread, before it is disconnected. */
-    private static final int MOST_UNSENT_MESSAGES = 10_000;
-
     /**
      * A session is never refused for a field that it does not need, or for having waited in a queue. Incoming numbers are
      * checked by {@link InboundSequence}.
@@ -36,20 +30,12 @@ final class EngineSettings {
         return new SessionID("FIX." + session.fixVersion(), session.targetCompId(), session.senderCompId());
     }
 
-    static SessionSettings accepting(NodeConfig node, List<FixSession> sessions) {
-        SessionSettings settings = of(SessionFactory.ACCEPTOR_CONNECTION_TYPE, sessions);
-        settings.setString(
-                Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS,
-                node.listenAddress(node.fixPort()).host());
-        settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, node.fixPort());
-        settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
-        return settings;
+    static SessionSettings accepting(List<FixSession> sessions) {
+        return of(SessionFactory.ACCEPTOR_CONNECTION_TYPE, sessions);
     }
 
     static SessionSettings dialing(FixSession session, FixDial dial) {
         SessionSettings settings = of(SessionFactory.INITIATOR_CONNECTION_TYPE, List.of(session));
-        settings.setString(Initiator.SETTING_SOCKET_CONNECT_HOST, dial.host());
-        settings.setLong(Initiator.SETTING_SOCKET_CONNECT_PORT, dial.port());
         settings.setLong(Initiator.SETTING_RECONNECT_INTERVAL, dial.reconnectSeconds());
         settings.setLong(Session.SETTING_HEARTBTINT, dial.heartbeatSeconds());
         settings.setBool(Session.SETTING_RESET_ON_LOGON, dial.resetOnLogon());
@@ -60,7 +46,6 @@ final class EngineSettings {
         SessionSettings settings = new SessionSettings();
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
         settings.setBool(Session.SETTING_ALLOW_UNKNOWN_MSG_FIELDS, true);
-        settings.setLong(Session.SETTING_MAX_SCHEDULED_WRITE_REQUESTS, MOST_UNSENT_MESSAGES);
         CHECKS_LEFT_OUT.forEach(check -> settings.setBool(check, false));
         sessions.forEach(
                 session -> settings.setString(idOf(session), SessionFactory.SETTING_CONNECTION_TYPE, connectionType));

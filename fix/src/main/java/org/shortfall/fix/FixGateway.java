@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.prometheus.metrics.model.registry.Collector;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
@@ -29,21 +30,19 @@ import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.transport.NetworkLoop;
+import org.shortfall.transport.Sockets;
 import org.shortfall.transport.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.ConfigError;
-import quickfix.Connector;
-import quickfix.RuntimeError;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
-import quickfix.ThreadedSocketAcceptor;
-import quickfix.ThreadedSocketInitiator;
 
 /** A node's FIX sessions: those that it accepts, and those that it dials. With none to accept, the port is not opened. */
 public final class FixGateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
-    private static final int MOST_UNHANDLED_MESSAGES = 4096;
+    private static final int MOST_LOOPS = 4;
     private static final long TICK_MS = 50;
     private static final long RELAY_MS = 1000;
     private static final long REFRESH_MS = 1000;
@@ -58,7 +57,8 @@ public final class FixGateway implements AutoCloseable {
     private final FixMetrics counts;
     private final List<DropCopy> dropCopies = new CopyOnWriteArrayList<>();
     private final List<FixHealth> unstarted = new CopyOnWriteArrayList<>();
-    private final List<Connector> connectors = new CopyOnWriteArrayList<>();
+    private final List<EngineThread> engines = new CopyOnWriteArrayList<>();
+    private final List<NetworkLoop> loops;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fix-tick").daemon().factory());
     private @Nullable ShardSender fillSender;
@@ -73,6 +73,9 @@ public final class FixGateway implements AutoCloseable {
                         session.dial() == null || session.dial().nodes().contains(node.name()))
                 .toList();
         counts = new FixMetrics(sessions);
+        loops = IntStream.range(0, Math.min(sessions.size(), MOST_LOOPS))
+                .mapToObj(index -> new NetworkLoop(node.name() + "-fix-" + index))
+                .toList();
     }
 
     /** Returns once the port listens. */
@@ -87,7 +90,7 @@ public final class FixGateway implements AutoCloseable {
             }
             gateway.listenToOtherShards();
             return gateway;
-        } catch (ConfigError | RuntimeError e) {
+        } catch (ConfigError | UncheckedIOException e) {
             gateway.close();
             throw new InvalidInputException("can't accept FIX on port " + node.fixPort() + ": " + e.getMessage());
         }
@@ -99,19 +102,15 @@ public final class FixGateway implements AutoCloseable {
         if (accepted.isEmpty()) {
             return;
         }
-        var tls = folder.config().tls() ? Tls.forFix(folder, node) : null;
-        SessionSettings settings = EngineSettings.accepting(node, accepted);
-        Map<SessionID, DropCopy> byId = new HashMap<>();
+        var tls = folder.config().tls() ? Tls.forGateway(folder, node) : null;
+        SessionSettings settings = EngineSettings.accepting(accepted);
+        Map<SessionID, EngineThread> byId = new HashMap<>();
         for (FixSession session : accepted) {
             byId.put(EngineSettings.idOf(session), open(session, settings, Map.of()));
         }
-        ThreadedSocketAcceptor port = new ThreadedSocketAcceptor(
-                (id, _) -> requireNonNull(byId.get(id)).session(), settings, MOST_UNHANDLED_MESSAGES);
         Doorkeeper doorkeeper = new Doorkeeper(byId, access, new Revocations(shards().client()), counts, tls);
-        port.setIoFilterChainBuilder(doorkeeper);
         repeat(doorkeeper::tick, TICK_MS);
-        connectors.add(port);
-        port.start();
+        Sockets.listen(node.listenAddress(node.fixPort()).resolve(), loops, doorkeeper::accept);
     }
 
     /** A session that can't be dialled does not keep the replica from starting. */
@@ -119,33 +118,19 @@ public final class FixGateway implements AutoCloseable {
         try {
             FixDialer dialer = new FixDialer(folder, session.fixVersion(), dial);
             SessionSettings settings = EngineSettings.dialing(session, dial);
-            DropCopy dropCopy = open(session, settings, dialer.fields());
-            ThreadedSocketInitiator initiator =
-                    new ThreadedSocketInitiator((_, _) -> dropCopy.session(), settings, MOST_UNHANDLED_MESSAGES);
-            initiator.setIoFilterChainBuilder(chain -> dialer.buildFilterChain(chain, dropCopy.receiver()));
+            EngineThread engine = open(session, settings, dialer.fields());
+            NetworkLoop loop = loops.get(engines.size() % loops.size());
             DialSchedule schedule = new DialSchedule(session);
-            BooleanSupplier isDue = () -> schedule.isOpenAt(Scheduler.SYSTEM.wallNs())
-                    || dropCopy.receiver().wasDropped();
-            Runnable follow =
-                    () -> follow(session, initiator, new EngineSession(dropCopy.session()), isDue.getAsBoolean());
-            follow.run();
-            repeat(follow, TICK_MS);
-        } catch (InvalidInputException | ConfigError | RuntimeError e) {
+            repeat(
+                    () -> {
+                        if (schedule.isOpenAt(Scheduler.SYSTEM.wallNs())
+                                || engine.dropCopy.receiver().wasDropped()) {
+                            dialer.keepConnected(engine, loop);
+                        }
+                    },
+                    TICK_MS);
+        } catch (InvalidInputException | ConfigError e) {
             onCannotDial(session, e);
-        }
-    }
-
-    /** An initiator dials as soon as it starts, so it is not started before its hours. */
-    private void follow(FixSession session, Connector initiator, EngineSession engine, boolean isDue) {
-        if (connectors.contains(initiator)) {
-            engine.setDialling(isDue);
-        } else if (isDue) {
-            connectors.add(initiator);
-            try {
-                initiator.start();
-            } catch (ConfigError | RuntimeError e) {
-                onCannotDial(session, e);
-            }
         }
     }
 
@@ -156,7 +141,7 @@ public final class FixGateway implements AutoCloseable {
                 session.source(), FixHealth.State.FAILED, "it can't be dialled: the node's log says why"));
     }
 
-    private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
+    private EngineThread open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
             throws ConfigError {
         Shards cluster = shards();
         if (directory == null) {
@@ -177,7 +162,8 @@ public final class FixGateway implements AutoCloseable {
                 Scheduler.SYSTEM);
         dropCopies.add(dropCopy);
         repeat(dropCopy::tick, TICK_MS);
-        return dropCopy;
+        engines.add(new EngineThread(dropCopy, session.dial() != null));
+        return engines.getLast();
     }
 
     private Shards shards() {
@@ -252,6 +238,7 @@ public final class FixGateway implements AutoCloseable {
         stopSessions();
         dropCopies.forEach(DropCopy::close);
         Stream.of(fillSender, reportSender).filter(Objects::nonNull).forEach(ShardSender::close);
-        connectors.forEach(connector -> connector.stop(true));
+        loops.forEach(NetworkLoop::close);
+        engines.forEach(EngineThread::close);
     }
 }

@@ -3,13 +3,10 @@ package org.shortfall.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.apache.mina.core.buffer.IoBuffer;
-import org.apache.mina.core.service.IoHandlerAdapter;
-import org.apache.mina.core.session.DummySession;
-import org.apache.mina.core.session.IoSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,10 +17,14 @@ class FramerTest {
 
     private static List<Object> cut(String text, int piece) {
         List<Object> found = new ArrayList<>();
-        DummySession connection = new DummySession();
-        connection.setHandler(new IoHandlerAdapter() {
+        Framer framer = new Framer(new Framer.Listener() {
             @Override
-            public void messageReceived(IoSession from, Object message) {
+            public boolean isOpen() {
+                return !found.contains("too long");
+            }
+
+            @Override
+            public void onFramed(Object message) {
                 if (message instanceof ReportRun run) {
                     for (int i = 0; i < run.messages().size(); i++) {
                         found.add(new FixEnvelope(
@@ -33,24 +34,20 @@ class FramerTest {
                     found.add(message);
                 }
             }
-        });
-        connection.getFilterChain().addFirst("frames", new Framer(new Framer.Listener() {
+
             @Override
-            public void onNoMessage(IoSession from) {
+            public void onNoMessage() {
                 found.add("none");
             }
 
             @Override
-            public void onTooLong(IoSession from) {
+            public void onTooLong() {
                 found.add("too long");
-                from.closeNow();
             }
-        }));
+        });
         byte[] bytes = text.getBytes(ISO_8859_1);
-        for (int at = 0; at < bytes.length && !connection.isClosing(); at += piece) {
-            connection
-                    .getFilterChain()
-                    .fireMessageReceived(IoBuffer.wrap(bytes, at, Math.min(piece, bytes.length - at)));
+        for (int at = 0; at < bytes.length; at += piece) {
+            framer.take(Unpooled.wrappedBuffer(bytes, at, Math.min(piece, bytes.length - at)));
         }
         return found;
     }

@@ -2,6 +2,9 @@ package org.shortfall.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -9,13 +12,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.transport.Tls;
+import org.shortfall.cluster.NodeConfig;
 
 /** Two real engines with a daily schedule: one dials the cluster, and the cluster dials the other. Both speak TLS. */
 @Tag("network")
@@ -32,7 +38,7 @@ class ScheduleTest {
         FixSession unusable = FixSession.of("unusable", "4.4", "UNUSABLE").withDial(dial("nowhere"));
         try (FixCluster opened = new FixCluster(folder.resolve("cluster"), true, List.of(calling, called, unusable));
                 Counterparty exchange = Counterparty.listen(
-                        called, Tls.forFix(opened.folder, opened.folder.config().node("b1")));
+                        called, tlsOf(opened.folder, opened.folder.config().node("b1")));
                 Counterparty broker = opened.logOn(calling)) {
             cluster = opened;
             venues = List.of(broker, exchange);
@@ -115,5 +121,11 @@ class ScheduleTest {
         assertThat(List.of("CALLING", "CALLED"))
                 .allSatisfy(sender ->
                         assertThat(cluster.gateway.count(sender, Incident.LOSS)).isEqualTo(lossesTold));
+    }
+
+    private static SSLContext tlsOf(ClusterFolder folder, NodeConfig node) throws SSLException {
+        SslContextBuilder builder = SslContextBuilder.forServer(
+                folder.certificate(node).toFile(), folder.privateKey(node).toFile());
+        return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
     }
 }

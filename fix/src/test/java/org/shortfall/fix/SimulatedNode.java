@@ -90,7 +90,7 @@ final class SimulatedNode implements Scheduler {
             dropCopy = new DropCopy(
                     session,
                     config.name(),
-                    EngineSettings.accepting(config, List.of(session)),
+                    EngineSettings.accepting(List.of(session)),
                     Map.of(),
                     disk,
                     new Booker(

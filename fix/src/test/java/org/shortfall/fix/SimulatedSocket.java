@@ -2,18 +2,14 @@ package org.shortfall.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.apache.mina.core.buffer.IoBuffer;
-import org.apache.mina.core.filterchain.IoFilter.NextFilter;
-import org.apache.mina.core.service.IoHandlerAdapter;
-import org.apache.mina.core.session.DummySession;
-import org.apache.mina.core.session.IoSession;
+import java.util.function.Supplier;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectDataFormat;
 import quickfix.IncorrectTagValue;
@@ -30,8 +26,8 @@ final class SimulatedSocket implements Responder {
     private final SimulatedNode node;
     private final Session engine;
     private final Consumer<FixEnvelope> venue;
-    private final FixConnection nodesEnd;
-    private final DummySession framer = new DummySession();
+    private final NodesEnd nodesEnd = new NodesEnd();
+    private final Framer framer = new Framer(nodesEnd);
     /** The messages that arrive together with the latest. */
     private List<String> arriving = new ArrayList<>();
 
@@ -45,41 +41,54 @@ final class SimulatedSocket implements Responder {
         this.node = node;
         this.venue = venue;
         engine = node.dropCopy.session();
-        NextFilter toEngine = (NextFilter) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {NextFilter.class},
-                (_, method, args) -> switch (method.getName()) {
-                    case "equals" -> true;
-                    case "messageReceived" -> {
-                        time.after(1, () -> node.run(() -> giveEngine((String) args[1])));
-                        yield null;
-                    }
-                    default -> throw new AssertionError(method);
-                });
-        nodesEnd = new FixConnection(new DummySession(), toEngine);
-        framer.getFilterChain().addFirst("frames", new Framer(new Framer.Listener() {
-            @Override
-            public void onNoMessage(IoSession connection) {
-                throw new AssertionError("the venue sends only whole messages");
-            }
+    }
 
-            @Override
-            public void onTooLong(IoSession connection) {
-                onNoMessage(connection);
-            }
-        }));
-        framer.setHandler(new IoHandlerAdapter() {
-            @Override
-            public void messageReceived(IoSession connection, Object message) {
-                framed.add(message);
-            }
+    private final class NodesEnd implements FixConnection, Framer.Listener {
+        private boolean isClosed;
 
-            @Override
-            public void exceptionCaught(IoSession connection, Throwable failure) {
-                framed.add(failure);
+        @Override
+        public Supplier<Clearance> clearance() {
+            return () -> Clearance.GIVEN;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !isClosed;
+        }
+
+        @Override
+        public void pass(String message) {
+            if (!isClosed) {
+                time.after(1, () -> node.run(() -> giveEngine(message)));
             }
-        });
-        nodesEnd.connection().getCloseFuture().addListener(_ -> time.after(1, () -> node.run(this::tellEngineOfClose)));
+        }
+
+        /** The venue is slow to read, so the session's own time limit closes the connection. */
+        @Override
+        public void closeOnceWritten() {}
+
+        @Override
+        public void close() {
+            if (!isClosed) {
+                isClosed = true;
+                time.after(1, () -> node.run(SimulatedSocket.this::tellEngineOfClose));
+            }
+        }
+
+        @Override
+        public void onFramed(Object message) {
+            framed.add(message);
+        }
+
+        @Override
+        public void onNoMessage() {
+            throw new AssertionError("the venue sends only whole messages");
+        }
+
+        @Override
+        public void onTooLong() {
+            onNoMessage();
+        }
     }
 
     boolean isOpen() {
@@ -111,14 +120,9 @@ final class SimulatedSocket implements Responder {
 
     private void receive(List<String> texts) {
         texts.forEach(text -> time.trace(node.config.name(), "<-", text));
-        framer.getFilterChain()
-                .fireMessageReceived(IoBuffer.wrap(String.join("", texts).getBytes(ISO_8859_1)));
-        try {
-            while (!framed.isEmpty() && isOpen()) {
-                node.dropCopy.receiver().onFramed(nodesEnd, framed.remove());
-            }
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
+        framer.take(Unpooled.wrappedBuffer(String.join("", texts).getBytes(ISO_8859_1)));
+        while (!framed.isEmpty() && isOpen()) {
+            node.dropCopy.receiver().onFramed(nodesEnd, framed.remove());
         }
     }
 

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -26,7 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -66,31 +64,9 @@ public final class Tls {
         var _ = SslContext.defaultServerProvider();
     }
 
-    /** For the HTTP gateway of a cluster that uses TLS. It also admits TLS 1.2, for older HTTP clients. */
+    /** For the HTTP and FIX gateways of a cluster that uses TLS. It also admits TLS 1.2, for older clients. */
     public static SslContext forGateway(ClusterFolder folder, NodeConfig node) {
         return build(server(folder, node).protocols(TLS_13, "TLSv1.2"));
-    }
-
-    /** For the FIX gateway of a cluster that uses TLS, whose engine takes only the JDK's own. */
-    public static SSLContext forFix(ClusterFolder folder, NodeConfig node) {
-        // Netty's builder would load Bouncy Castle, whose signed jars take a starting node half a second to check.
-        char[] noPassword = {};
-        try {
-            KeyStore store = KeyStore.getInstance("PKCS12");
-            store.load(null, noPassword);
-            store.setKeyEntry(
-                    node.name(),
-                    key(folder, node),
-                    noPassword,
-                    certificates(folder, node).toArray(X509Certificate[]::new));
-            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            keys.init(store, noPassword);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keys.getKeyManagers(), null, null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new InvalidInputException("the cluster's certificates are unusable: " + Sockets.describe(e));
-        }
     }
 
     /** For a FIX session that the cluster dials, whose counterparty has an authority of its own. */

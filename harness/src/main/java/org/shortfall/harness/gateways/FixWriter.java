@@ -1,8 +1,5 @@
 package org.shortfall.harness.gateways;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.LocalDate;
@@ -136,12 +133,7 @@ final class FixWriter {
             sendingTime.time(Clock.SYSTEM.wallNs());
         }
         body.clear();
-        body.add("35=")
-                .add(type)
-                .add(compIds)
-                .whole(number)
-                .add("\00152=")
-                .add(sendingTime);
+        body.add("35=").add(type).add(compIds).whole(number).add("\00152=").add(sendingTime);
         if (again) {
             body.add("\00143=Y\001122=").add(sendingTime);
         }
@@ -150,7 +142,11 @@ final class FixWriter {
 
     private void end() throws IOException {
         int start = unsent.length();
-        int sum = unsent.add("8=FIX.4.4\0019=").whole(body.length()).add(SOH).add(body).sumFrom(start);
+        int sum = unsent.add("8=FIX.4.4\0019=")
+                .whole(body.length())
+                .add(SOH)
+                .add(body)
+                .sumFrom(start);
         if (unsent.add("10=").digits(sum % 256, 3).add(SOH).length() >= MOST_UNSENT_BYTES) {
             flush();
         }

@@ -1,10 +1,10 @@
 package org.shortfall.harness.gateways;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,7 +98,8 @@ public final class Gateways {
         String sender =
                 FIX_SESSIONS.get(siteIndex * FIX_SESSIONS_PER_SITE + index).senderCompId();
         if (symbols == null) {
-            // The run's clock is running. Made one after another, the sites' symbols would hold its start up for seconds.
+            // The run's clock is running. Made one after another, the sites' symbols would hold its start up for
+            // seconds.
             symbols = CompletableFuture.supplyAsync(
                     () -> new FixSymbols(workload.instruments(), !termsChange), Thread::startVirtualThread);
         }

@@ -1,6 +1,5 @@
 package org.shortfall.harness.gateways;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -49,7 +48,12 @@ final class HttpPoster implements AutoCloseable {
                 socket = dialler.next(SILENCE);
                 in = new BufferedInputStream(socket.getInputStream());
             }
-            request.clear().add(head).whole(body.length()).add("\r\n\r\n").add(body).writeTo(socket.getOutputStream());
+            request.clear()
+                    .add(head)
+                    .whole(body.length())
+                    .add("\r\n\r\n")
+                    .add(body)
+                    .writeTo(socket.getOutputStream());
             return readReply();
         } catch (IOException e) {
             close();
