@@ -44,9 +44,8 @@ final class FeedAssignments {
         return members[feed].isEmpty();
     }
 
-    /** A copy. */
-    BitSet membersOf(int feed) {
-        return (BitSet) members[feed].clone();
+    void addMembersTo(BitSet ids, int feed) {
+        ids.or(members[feed]);
     }
 
     /** Those of the instruments that are on this feed. */

@@ -13,7 +13,14 @@ final class LeaderPace {
     /** A site that can't see the journal relays no faster than this, unless a tick would then wait over a longest round. */
     static final long BLIND_MARKS_PER_S = 400_000;
 
+    /**
+     * The time allowed for each of an epoch's marks to be cut, encoded and applied, with room for a burst. Without it the epochs of a wide
+     * book would always seem late, and relaying all of their ticks would double the work of every desk.
+     */
+    private static final long NS_PER_MARK = 500;
+
     private long intervalNs;
+    private long markWorkNs;
     private long roundTripNs;
     private long lastCutAtNs;
     private long lastDelayNs;
@@ -49,7 +56,8 @@ final class LeaderPace {
      * @param cutAtNs in local time
      * @param isWhole false if the rest of its marks follow in another
      */
-    void committed(long cutAtNs, boolean isWhole, long nowNs) {
+    void committed(long cutAtNs, int marks, boolean isWhole, long nowNs) {
+        markWorkNs = Math.min(Timing.ROUND_NS, marks * NS_PER_MARK);
         lastCutAtNs = cutAtNs;
         lastDelayNs = nowNs - cutAtNs;
         if (isWhole) {
@@ -113,6 +121,6 @@ final class LeaderPace {
 
     /** Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so. */
     long tripNs() {
-        return FEED_SKEW_NS + intervalNs + roundTripNs * 3 / 2;
+        return FEED_SKEW_NS + intervalNs + markWorkNs + roundTripNs * 3 / 2;
     }
 }

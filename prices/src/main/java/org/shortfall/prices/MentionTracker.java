@@ -46,6 +46,9 @@ final class MentionTracker {
     private boolean changed;
     private long firstReportedAtNs;
 
+    /** Working space. A new set for each feed and review would be 70 MB of garbage a second on a wide book. */
+    private final BitSet omitted = new BitSet();
+
     MentionTracker(FeedInstruments catalogue, InstrumentRows rows) {
         this.rows = rows;
         this.catalogue = catalogue;
@@ -144,13 +147,14 @@ final class MentionTracker {
         mentions.instruments().stream().filter(this::isAwaited).forEach(id -> note(named, id));
     }
 
-    /** The feed's instruments that the journal takes for named, and that this site has not heard it name. */
-    BitSet omitted(String feed, int bit) {
-        BitSet omitted = catalogue.assignments.membersOf(bit);
+    /** Adds the feed's instruments that the journal takes for named, and that this site has not heard it name. */
+    void addOmittedTo(BitSet ids, String feed, int bit) {
+        omitted.clear();
+        catalogue.assignments.addMembersTo(omitted, bit);
         omitted.andNot(vouchedBy(feed));
         omitted.andNot(awaited);
         omitted.andNot(settled);
-        return omitted;
+        ids.or(omitted);
     }
 
     /** This site's copies of these feeds are dead or late, so what they once named must not pass under another site's watermark. */

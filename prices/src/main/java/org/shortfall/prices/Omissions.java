@@ -90,7 +90,7 @@ final class Omissions {
                     && !desk.journaled.covers(feed.getValue(), local.watermarkNs() + MOST_BEHIND_NS)) {
                 liveFeeds |= 1L << feed.getValue();
                 if (local.isComplete()) {
-                    lacked.or(desk.mentions.omitted(feed.getKey(), feed.getValue()));
+                    desk.mentions.addOmittedTo(lacked, feed.getKey(), feed.getValue());
                 }
             } else if (desk.freshness.areLive(1L << feed.getValue())) {
                 liveOnlyElsewhere |= 1L << feed.getValue();

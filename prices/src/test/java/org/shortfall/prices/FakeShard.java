@@ -28,6 +28,7 @@ final class FakeShard {
     int leader = PriceDesk.NO_LEADER;
     double messageLoss;
     long reorderingNs = MS / 2;
+    long relayDelayNs;
     boolean commitsStalled;
     int messagesSent;
 
@@ -109,8 +110,13 @@ final class FakeShard {
         messagesSent++;
         if (!from.dark && !to.dark && random.nextDouble() >= messageLoss) {
             time.after(
-                    oneWayNs(from, to) + random.nextLong(reorderingNs), () -> to.desk.fromPeer(from.number, message));
+                    oneWayNs(from, to) + delayOf(message) + random.nextLong(reorderingNs),
+                    () -> to.desk.fromPeer(from.number, message));
         }
+    }
+
+    private long delayOf(byte[] message) {
+        return relayDelayNs > 0 && PeerMessage.decode(message) instanceof PeerMessage.Relay ? relayDelayNs : 0;
     }
 
     private void announceCommit(FakeSite from) {
