@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
@@ -39,6 +41,40 @@ class WhatIfTest {
                         .isEqualTo(past.supposed())
                         .isNotEqualTo(live.actual().margin());
             }
+        });
+    }
+
+    /** Such an account is too large for an excerpt, so its present is valued as a stress is. */
+    @Test
+    void soDoesAMoveOfAnAccountWithTwentyThousandLots() {
+        Scenario.playAtFullSize(s -> {
+            String account = Firm.account(0);
+            for (int batch = 0; batch < 20; batch++) {
+                Postings fills = new Postings(Postings.Type.FILLS, 1000);
+                for (int lot = 1000 * batch; lot < 1000 * (batch + 1); lot++) {
+                    // The lots net to nothing, so the other checks of the account's answers still hold.
+                    fills.addFill(
+                            fills.addLiteral("wide"),
+                            lot,
+                            fills.addLiteral(account),
+                            fills.addLiteral("book-" + lot),
+                            fills.addLiteral(Firm.TALLY),
+                            lot % 2 == 0 ? 1 : -1,
+                            Decimals.ONE,
+                            Timeline.START_WALL_NS + s.simulation.timeline.nowNs());
+                }
+                assertThat(s.simulation.submit(fills).outcomes()).containsOnly(Outcome.SAVED);
+            }
+            Supposition fall = new Supposition(-Decimals.ONE / 10, Map.of(), List.of(), Map.of());
+
+            Forecast live = ask(s, new Query.WhatIf(account, null, fall));
+            s.run(50);
+            Forecast past = ask(s, new Query.WhatIf(account, live.actual().tag().position(), fall));
+
+            assertThat(live.actual().margin()).isEqualTo(past.actual().margin());
+            assertThat(live.supposed())
+                    .isEqualTo(past.supposed())
+                    .isNotEqualTo(live.actual().margin());
         });
     }
 

@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.shortfall.margin.accounts.AccountState;
 import org.shortfall.margin.accounts.FrozenAccount;
 import org.shortfall.margin.accounts.Lots;
@@ -33,7 +35,18 @@ public final class Appraiser {
 
     /** Each of the {@code instruments} must have its underlying and its currency listed. They include all that are held. */
     public Appraiser(Market market, BitSet instruments) {
-        this.market = new PricedMarket(market, instruments);
+        this(market, instruments, (count, task) -> IntStream.range(0, count).forEach(task));
+    }
+
+    /** The same, with the options priced by this loop. */
+    public Appraiser(Market market, BitSet instruments, Loop loop) {
+        this.market = new PricedMarket(market, instruments, loop);
+    }
+
+    /** Runs a task for each index below a count, perhaps on several threads, and returns when all have ended. */
+    @FunctionalInterface
+    public interface Loop {
+        void run(int count, IntConsumer task);
     }
 
     /** Uses the frozen account up. The margin has no flags, which are the same in every market. */

@@ -129,21 +129,23 @@ final class PricedMarket implements Market {
     private final Order forPortfolio;
 
     /** Each of the {@code instruments} must have its underlying and its currency listed. */
-    PricedMarket(Market source, BitSet instruments) {
+    PricedMarket(Market source, BitSet instruments, Appraiser.Loop loop) {
         this.source = source;
         listings = new MarkedTerms[instruments.length()];
         vectors = new RiskVector[listings.length];
-        instruments.stream().forEach(id -> listings[id] = source.listing(id));
+        int[] ids = instruments.stream().toArray();
+        loop.run(ids.length, at -> listings[ids[at]] = source.listing(ids[at]));
         instruments.stream().filter(id -> listing(id).terms().isBySpan()).forEach(bySpan::set);
         List<Priced> all = List.of();
         if (version().has(RuleChange.MODEL_VECTORS)) {
-            instruments.stream()
-                    .filter(id -> listing(id).terms().kind().isOption())
-                    .forEach(id -> vectors[id] = source.vector(id));
             int loanHorizon = Maintenance.loanHorizon(today());
-            all = instruments.stream()
-                    .mapToObj(id -> new Priced(id, this, loanHorizon))
-                    .toList();
+            Priced[] priced = new Priced[ids.length];
+            loop.run(ids.length, at -> {
+                int id = ids[at];
+                vectors[id] = listing(id).terms().kind().isOption() ? source.vector(id) : null;
+                priced[at] = new Priced(id, this, loanHorizon);
+            });
+            all = List.of(priced);
         }
         forRules = new Order(all, listings.length, Method.RULES);
         forPortfolio = new Order(all, listings.length, Method.PORTFOLIO);

@@ -2,11 +2,14 @@ package org.shortfall.replica.queries;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.AccountCopies;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.engine.AccountExcerpt;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Supposition;
 import org.shortfall.replica.Stages;
 
 /**
@@ -51,8 +54,31 @@ record AccountQueries(QueryCall.Context context, Stages stages, QueryTurns break
     }
 
     private void whatIfOnCopy(Query.WhatIf query, QueryCall call) {
-        call.afterLateTicks(() ->
-                call.ledger.copy(query.account(), call.then(copy -> Forecasts.of(query, ifRoom(copy), call::answer))));
+        Supposition supposed = query.supposition();
+        boolean onlyMovesPrices = supposed.fills().isEmpty() && supposed.cash().isEmpty();
+        int account = call.ledger.names().accounts().id(query.account());
+        call.afterLateTicks(() -> {
+            if (onlyMovesPrices && account != Names.UNKNOWN) {
+                call.ledger.copyWithValue(account, call.then(copies -> stress(query, copies, call)));
+            } else {
+                call.ledger.copy(query.account(), call.then(copy -> Forecasts.of(query, ifRoom(copy), call::answer)));
+            }
+        });
+    }
+
+    /** The reference calculation would keep hundreds of megabytes for the largest account, and the collector would pause fills to copy them. */
+    private Forecast stress(Query.WhatIf query, AccountCopies copies, QueryCall call) {
+        return copies.use(accounts -> {
+            if (accounts.isEmpty()) {
+                throw QueryException.noSuchAccount(query.account());
+            }
+            context.requireHeap(HeapCosts.ofRows(copies.names().instruments().size()));
+            return new StressRun(
+                            query.supposition().stockMove(), query.supposition().prices(), copies, stages.lentThreads())
+                    .over(call.listing(copies.census(), 1), accounts, 1)
+                    .worst()
+                    .getFirst();
+        });
     }
 
     /** An excerpt shows how large the account is, and so which thread should break it down. */

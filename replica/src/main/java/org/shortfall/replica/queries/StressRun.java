@@ -3,28 +3,32 @@ package org.shortfall.replica.queries;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.shortfall.audit.LentThreads;
-import org.shortfall.ledger.market.FrozenMarket;
+import org.shortfall.ledger.AccountCopies;
 import org.shortfall.margin.accounts.FrozenAccount;
 import org.shortfall.margin.engine.Appraiser;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Listing;
-import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Stress;
 
 /** Values every account in the market that a what-if would use. */
 final class StressRun {
     private final Appraiser appraiser;
+    private final LentThreads lentThreads;
 
-    StressRun(Query.Shock shock, NamedMarket<FrozenMarket> named) {
+    StressRun(long stockMove, Map<String, Long> prices, AccountCopies copies, LentThreads lentThreads) {
+        this.lentThreads = lentThreads;
         appraiser = new Appraiser(
-                named.shocked(shock.stockMove(), shock.prices()), named.market().valuable());
+                new NamedMarket<>(copies.market(), copies.names()).shocked(stockMove, prices),
+                copies.market().valuable(),
+                (count, task) -> lentThreads.share(count, () -> task));
     }
 
     /** {@code actual} has an answer for each of the accounts. */
-    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, LentThreads lentThreads) {
+    Stress over(Listing actual, List<FrozenAccount> accounts, int limit) {
         Forecast[] all = new Forecast[accounts.size()];
         lentThreads.share(
                 all.length, () -> row -> all[row] = forecast(actual.answers().get(row), accounts.get(row)));
