@@ -93,3 +93,17 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="ShortfallTokenExpiring",alertstate="firing"})
         eval_time: 30s
         exp_samples: [{labels: '{instance="in-13-days"}', value: 1}]
+  - name: A dead witness alerts once, and its restart does not
+    interval: 10s
+    input_series:
+      - {series: 'shortfall_leader{job="shortfall",instance="a1",shard="1"}', values: '1x40'}
+      - {series: 'shortfall_leader{job="shortfall",instance="b1",shard="1"}', values: '0x40'}
+      - {series: 'shortfall_witnesses_not_voting{job="shortfall",instance="a1",shard="1"}', values: '0x5 1x2 0x5 1x25'}
+      - {series: 'shortfall_witnesses_not_voting{job="shortfall",instance="b1",shard="1"}', values: '0x5 1x2 0x5 1x25'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ShortfallWitnessNotVoting",alertstate="firing"})
+        eval_time: 80s
+        exp_samples: []
+      - expr: count(ALERTS{alertname="ShortfallWitnessNotVoting",alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -39,6 +39,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The leader {{ $labels.instance }} does not hear {{ $labels.peer }}."
+      - alert: ShortfallWitnessNotVoting
+        expr: shortfall_witnesses_not_voting > 0 and on (job, instance) shortfall_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A witness of shard {{ $labels.shard }} is down, behind or full. `shortfall status` names it. With two out, a site's failure can stop the shard."
       - alert: ShortfallLinkDown
         expr: shortfall_detoured == 1
         for: 30s

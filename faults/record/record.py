@@ -2,8 +2,9 @@
 
     python3 record.py --seed N --seconds S [--faults a,b] [--skip a,b] [--rate FILLS_A_SECOND] [--pace N] [--save FILE]
     python3 record.py --seed N --upgrade-from BUILD_OF_RELEASE_0.5.0
+    python3 record.py --seed N --witnesses
 
-Run it from the project's root. It exits with 1 if a promise broke, and with 2 if the recorder itself failed. It takes 48 ports from BASE_PORT.
+Run it from the project's root. It exits with 1 if a promise broke, and with 2 if the recorder itself failed. It takes 48 ports from BASE_PORT, or 84 with witnesses.
 The seed fixes the requests and the faults, but not their timing. README.md lists the faults and the checks.
 """
 import argparse
@@ -41,6 +42,7 @@ FAULTS = (
     "kill term kill-site cold pause pause-site stutter stall cut cut one-way bridge flap lossy slow reset mute wipe restore backup flip rot amnesia "
     "dark-swap dark-early dark-kill dark-term dark-wipe dark-restore"
 )
+WITNESS_FAULTS = "kill-four wipe-witness site-disks dark-lose dark-site-disks lone-replica"
 QUICK = "kill term kill-site cold pause pause stutter cut cut one-way bridge flap flap mute wipe restore flip flip amnesia"  # --faults quick
 ap = argparse.ArgumentParser()
 for name, default in dict(
@@ -58,7 +60,14 @@ for name, default in dict(
 ).items():
     ap.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
 ap.add_argument("--keep", action="store_true")
+ap.add_argument("--witnesses", action="store_true", help="nine voters for each shard")
 args = ap.parse_args()
+if args.witnesses and args.upgrade_from:
+    ap.error("release 0.5.0 has no witnesses")
+if args.witnesses and args.faults == ap.get_default("faults"):
+    args.faults += "," + WITNESS_FAULTS.replace(" ", ",")
+if not args.witnesses and set(WITNESS_FAULTS.split()) & set(args.faults.split(",")):
+    ap.error("those faults need --witnesses")
 rnd, T0 = random.Random(args.seed), int(now() * 1000)
 c: Cluster
 H: Json = dict(
@@ -554,14 +563,14 @@ def patiently(check: Callable[[], object], seconds: float, what: str) -> None:
 
 def settle() -> float:
     began = now()
-    for name in c.names:
-        while c.call(name, "/readyz", timeout=1)[0] != 200:
+    for name in c.voters:
+        while not c.is_ready(name, timeout=1):
             for other, p in list(c.procs.items()):
                 if p.poll() is not None:
                     H["bad"].append(f"Nodes: {other} exited by itself: " + c.log(other).strip().splitlines()[-1][:200])
                     restart(other)
             if now() - began > 90:
-                raise TimeoutError(f"{name} did not heal: {c.call(name, '/readyz')}")
+                raise TimeoutError(f"{name} did not heal: {c.call(name[:2], '/readyz')}")
             time.sleep(0.1)
     if now() - began > 60:
         H["bad"].append(f"Wait: not all ready for {now() - began:.0f} s, at a load average of {os.getloadavg()[0]:.0f}")
@@ -573,7 +582,28 @@ def fault(kind: str) -> str:
     lead = leader(shard)
     node = rnd.choice([lead, lead, f"{rnd.choice('abc')}{shard}"])
     data = c.dir / "data" / node
-    at_site = [n for n in c.names if n[0] == site]
+    at_site = [n for n in c.voters if n[0] == site]
+    of_shard = [n for n in c.voters if n[1] == str(shard)]
+
+    def serves(names: list[str], what: str) -> None:
+        def saves(name: str) -> bool:
+            row = dict(source="pulse", sequence=next(ids), account=PULSE[shard], amount="1")
+            return c.call(name, "/v1/cash", [row], timeout=2)[0] == 200
+
+        patiently(lambda: any(map(saves, names)), 60, what)
+
+    def spoil_site(name: str) -> None:  # The node and its witnesses return together, with old or empty disks.
+        for n in c.beside(name):
+            backup(n)
+        time.sleep(1)
+        for n in c.beside(name):
+            c.kill(n)
+        for n in c.beside(name):
+            if rnd.random() < 0.6:
+                restore(n)
+            else:
+                shutil.rmtree(c.dir / "data" / n)
+            restart(n)
 
     def backup(name: str) -> None:
         c.pause(name)
@@ -601,11 +631,35 @@ def fault(kind: str) -> str:
         for n in at_site:
             restart(n)
     elif kind == "cold":
-        for n in c.names:
-            if n[1] == str(shard):
-                c.kill(n)
-        for s in "abc":
-            restart(f"{s}{shard}")
+        for n in of_shard:
+            c.kill(n)
+        for n in of_shard:
+            restart(n)
+    elif kind == "kill-four":
+        victims = rnd.sample([n for n in of_shard if n != node], 4)
+        for n in victims:
+            c.kill(n)
+        time.sleep(hold)
+        serves([node], f"five voters did not serve without {victims}")
+        for n in victims:
+            restart(n)
+    elif kind == "wipe-witness":
+        c.kill(node := rnd.choice(of_shard[3:]))
+        shutil.rmtree(c.dir / "data" / node)
+        restart(node)
+    elif kind == "site-disks":
+        spoil_site(node)
+    elif kind == "lone-replica":  # What one replica saved by itself is then only on the witnesses' disks.
+        others = [n for n in of_shard[:3] if n != node]
+        for n in others:
+            c.kill(n)
+        serves([node], f"{node} did not serve with six witnesses")
+        time.sleep(hold + 5)
+        c.kill(node)
+        for n in others:
+            restart(n)
+        serves(others, f"the witnesses did not hand on what {node} had saved")
+        restart(node)
     elif kind == "pause":
         pause([node], hold)
     elif kind == "pause-site":
@@ -692,29 +746,13 @@ def fault(kind: str) -> str:
         left = [f"{s}{shard}" for s in "abc" if s != site]
         rnd.shuffle(left)
         node = left[0]
-
-        def serves(names: list[str], what: str) -> None:
-            return patiently(
-                lambda: any(
-                    c.call(
-                        n,
-                        "/v1/cash",
-                        [dict(source="pulse", sequence=next(ids), account=PULSE[shard], amount="1")],
-                        timeout=2,
-                    )[0]
-                    == 200
-                    for n in names
-                ),
-                60,
-                what,
-            )
-
         if second == "restore":
             backup(node)
         c.cut(lambda k, s, a, b: site in (a, b))
         t = now()
-        probe(site, 2)
-        serves(left, f"two sites did not serve with {site} dark")
+        if second != "lose":
+            probe(site, 2)
+            serves(left, f"two sites did not serve with {site} dark")
         if second == "swap":  # The third returns before a pair forms, as another is lost: only a failover.
             H["cuts"].append((site, t, now()))
             early = now() - t < 8
@@ -724,6 +762,13 @@ def fault(kind: str) -> str:
                 serves([f"{site}{shard}", left[1]], f"{site} could not take the place of {node}")
                 H["notes"].append(f"swap served after {now() - t:.1f} s")
             H["cuts"].append((node[0], t, now()))
+        elif second == "lose":  # With witnesses, a survivor's loss before the pair forms stops nothing.
+            c.kill(node)
+            shutil.rmtree(c.dir / "data" / node)
+            serves(left[1:], f"{left[1]} did not serve with {site} dark and {node} lost")
+            restart(node)
+            serves([node], f"{node} was not replaced with {site} dark")
+            H["cuts"].append((site, t, now()))
         elif second == "early":  # A crash before the pair forms: the shard may wait, but must lose nothing.
             c.kill(node)
             restart(node)
@@ -733,12 +778,15 @@ def fault(kind: str) -> str:
             patiently(lambda: all(c.metric(n, "paired") == 1 for n in left), 40, f"no pair formed with {site} dark")
             H["notes"].append(f"paired after {now() - t:.1f} s")
             for name in left[: 1 + (second == "kill")]:
-                c.kill(name, signal.SIGTERM if second == "term" else signal.SIGKILL)
-                if second == "wipe":
-                    shutil.rmtree(c.dir / "data" / name)
-                if second == "restore":
-                    restore(name)
-                restart(name)
+                if second == "site-disks":
+                    spoil_site(name)
+                else:
+                    c.kill(name, signal.SIGTERM if second == "term" else signal.SIGKILL)
+                    if second == "wipe":
+                        shutil.rmtree(c.dir / "data" / name)
+                    if second == "restore":
+                        restore(name)
+                    restart(name)
                 patiently(
                     lambda: c.call(name, "/readyz", timeout=1)[0] == 200,
                     60,
@@ -793,13 +841,17 @@ def fault(kind: str) -> str:
         "false-attest",
     ):  # (The second breaks an assumption, to show that the checker sees losses.)
         # What a and b saved without c is only on a's disk, and b and c can reach only each other.
-        backup(b := f"b{shard}")
+        for n in (at_b := c.beside(b := f"b{shard}")):
+            backup(n)
         c.cut(lambda k, s, x, y: s == shard and "c" in (x, y))
         time.sleep(1.5)
-        c.kill(b)
-        restore(b)
+        for n in at_b:
+            c.kill(n)
+        for n in at_b:
+            restore(n)
         c.cut(lambda k, s, x, y: s == shard and "a" in (x, y))
-        restart(b)
+        for n in at_b:
+            restart(n)
         time.sleep(6)
         if kind == "false-attest":
             config = c.scratch / "direct"
@@ -1046,9 +1098,9 @@ def run() -> None:
     final_export("live")
     time.sleep(1)
     R.reading = False
-    for n in c.names:
+    for n in c.voters:
         c.kill(n)
-    for n in c.names:
+    for n in c.voters:
         restart(n)
     settle()
     final_export("at a cold start")
@@ -1061,7 +1113,7 @@ def run() -> None:
     R.subscribing = False
     for helper in c.helpers:
         helper.kill()
-    for n in c.names:
+    for n in c.voters:
         c.kill(n)
     recompute(4)
 
@@ -1108,7 +1160,7 @@ with Cluster(
         lost_identities=lost_identities,
         logs=[
             (n, line)
-            for n in c.names
+            for n in c.voters
             for line in c.log(n).splitlines()
             if re.search(r"^\S*(Exception|Error)\b|state differs|Invariant|\bERROR\b", line)
         ],
@@ -1119,7 +1171,7 @@ with Cluster(
     H["notes"].append(f"the run's {len(os.sched_getaffinity(0))} cores were idle {100 * idle / total:.0f}% of the time")
     if args.save:
         Path(args.save + ".logs").write_text(
-            "".join(f"{n} {line}\n" for n in c.names for line in c.log(n).splitlines())
+            "".join(f"{n} {line}\n" for n in c.voters for line in c.log(n).splitlines())
         )
     record = pickle.dumps(H)
     if args.save:

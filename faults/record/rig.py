@@ -1,6 +1,7 @@
 """A loopback cluster, with a proxy on each link between sites if asked. Run scripts from the project's root.
 
 BASE_PORT is the first port. A cluster takes 12 for each shard, and its proxies 12 more for each shard.
+Witnesses add 6 for each shard, and 12 for their proxies.
 """
 import http.client
 import itertools
@@ -106,6 +107,7 @@ class Cluster:
         keep: bool = False,
         before_start: Callable[["Cluster"], None] | None = None,
         first_build: Path = ROOT,
+        witnesses: bool = False,
     ) -> None:
         self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
         self.first_build, self.upgraded = first_build, first_build == ROOT
@@ -113,26 +115,36 @@ class Cluster:
         self.port = int(os.environ.get("BASE_PORT", 12200))
         self.names = [f"{s}{n}" for n in range(1, shards + 1) for s in "abc"]
         self.base = {name: self.port + 4 * i for i, name in enumerate(self.names)}
+        self.witnesses = [f"{name}-w{n}" for name in self.names for n in (1, 2)] * witnesses
+        self.base |= {name: self.port + 12 * shards + i for i, name in enumerate(self.witnesses)}
+        self.voters = self.names + self.witnesses  # A name starts with its site and its shard.
         self.procs: dict[str, subprocess.Popen[Any]] = {}
         self.helpers: list[subprocess.Popen[Any]] = []
         self.closed, self.trading_ended, self.local = False, False, threading.local()
 
     def __enter__(self) -> "Cluster":
-        for port in range(self.port, self.port + self.shards * (24 if self.wan else 12)):
+        for port in range(
+            self.port,
+            self.port
+            + 12 * self.shards
+            + len(self.witnesses)
+            + self.wan * (12 * self.shards + 2 * len(self.witnesses)),
+        ):
             with socket.socket() as s:
                 s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                 s.bind(("127.0.0.1", port))  # Fails if the port is taken.
         self.scratch = Path(tempfile.mkdtemp())
         self.dir = self.scratch / "cluster"
         try:
-            done = self.cli("init", self.dir, "--local", "--shards", self.shards, "--base-port", self.port)
+            nine = ["--witnesses"] * bool(self.witnesses)
+            done = self.cli("init", self.dir, "--local", "--shards", self.shards, "--base-port", self.port, *nine)
             assert done.returncode == 0, done
             self.secret = (self.dir / "admin.token").read_text().strip()
             if self.before_start:
                 self.before_start(self)
             if self.wan:
                 self._proxy()
-            for name in self.names:
+            for name in self.voters:
                 self.start(name)
             self.ready()
         except BaseException:
@@ -189,20 +201,20 @@ class Cluster:
         return p
 
     def _proxy(self) -> None:
-        port, args, self.tags = self.port + 12 * self.shards, [], []
+        port, args, self.tags = self.port + 12 * self.shards + len(self.witnesses), [], []
         with (self.dir / "cluster.toml").open("a") as toml:
-            for name in self.names:
+            for name in self.voters:
+                kinds = ("peer",) if name in self.witnesses else ("peer", "client")
                 for site in sorted(set("abc") - {name[0]}):
-                    toml.write(
-                        f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\npeer = '127.0.0.1:{port}'\nclient = '127.0.0.1:{port + 1}'\n"
-                    )
-                    for i, kind in enumerate(("peer", "client")):
+                    toml.write(f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\n")
+                    for i, kind in enumerate(kinds):
+                        toml.write(f"{kind} = '127.0.0.1:{port + i}'\n")
                         tags = [f"{kind}{name[1]}-{site}{name[0]}", f"{kind}{name[1]}-{name[0]}{site}"]
                         self.tags += tags
                         args.append(
                             f"{port + i}:{self.base[name] + i}:{17 if 'c' in (site, name[0]) else 1}:{tags[0]}:{tags[1]}"
                         )
-                    port += 2
+                    port += len(kinds)
         self.proxy = self.helper("Proxy", *args)
         assert self.proxy.stdout
         self.proxy.stdout.readline()
@@ -221,7 +233,8 @@ class Cluster:
         self.links("hold", test)
 
     def start(self, name: str) -> None:
-        opts = f"-Xmx768m -Xms512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 {self.opts} {os.environ.get('SHORTFALL_JAVA_OPTS', '')}"
+        heap = "" if name in self.witnesses else "-Xmx768m -Xms512m"
+        opts = f"{heap} -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 {self.opts} {os.environ.get('SHORTFALL_JAVA_OPTS', '')}"
         with (self.scratch / f"{name}.log").open("a") as log:
             self.procs[name] = subprocess.Popen(
                 [self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir],
@@ -262,7 +275,17 @@ class Cluster:
 
     def ready(self, names: list[str] | None = None, seconds: float = 90) -> None:
         for name in names or list(self.procs):
-            until(lambda: self.call(name, "/readyz")[0] == 200, seconds, f"{name} is not ready")
+            until(lambda: self.is_ready(name), seconds, f"{name} is not ready")
+
+    def is_ready(self, name: str, timeout: float = 8) -> bool:
+        if name not in self.witnesses:
+            return self.call(name, "/readyz", timeout=timeout)[0] == 200
+        metrics = str(self.call(name[:2], "/metrics", timeout=timeout)[1])
+        return f'shortfall_witness_voting{{peer="{name}"}} 1' in metrics
+
+    def beside(self, node: str) -> list[str]:
+        """The node and its witnesses."""
+        return [name for name in self.voters if name[:2] == node]
 
     def cli(self, *args: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(

@@ -12,6 +12,8 @@ public final class Main {
                     NodeCommand.class,
                     UpCommand.class,
                     ReshardCommand.class,
+                    AddWitnessesCommand.class,
+                    SeedWitnessesCommand.class,
                     StatusCommand.class,
                     LoadCommand.class,
                     ReconcileCommand.class,

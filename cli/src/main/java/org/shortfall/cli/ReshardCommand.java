@@ -1,16 +1,20 @@
 package org.shortfall.cli;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.InvalidInputException;
@@ -73,9 +77,20 @@ final class ReshardCommand extends Subcommand {
         ClusterFolder grown = new ClusterFolder(present.path(), config);
         Provisioner.addNodes(grown, added);
         added.forEach(node -> Node.initialiseForked(grown, node));
+        List<WitnessConfig> witnesses = added.stream()
+                .flatMap(node -> config.witnessesOf(node).stream())
+                .toList();
+        if (!witnesses.isEmpty()) {
+            Provisioner.addNodes(grown, witnesses);
+            witnesses.stream()
+                    .filter(witness -> !Files.exists(grown.dataFolder(witness)))
+                    .forEach(witness -> Node.initialise(grown, witness));
+        }
         ClusterFolder.save(grown.path(), config);
 
-        String names = added.stream().map(NodeConfig::name).collect(Collectors.joining(", "));
+        String names = Stream.<VoterConfig>concat(added.stream(), witnesses.stream())
+                .map(VoterConfig::name)
+                .collect(Collectors.joining(", "));
         if (added.getFirst().peerAddress().isLoopback()) {
             awaitSwitch(grown, running);
             out().printf(

@@ -5,8 +5,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.WitnessReport;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
@@ -52,9 +54,29 @@ final class StatusCommand extends Subcommand {
                     cluster.url(node),
                     status == null ? report.problem() : status.explanation());
         }
+        WitnessReport.from(cluster, reports).forEach(report -> addWitness(table, report));
         table.print(out());
         printRules(reports);
         printFeeds(reports);
+    }
+
+    private static void addWitness(TextTable table, WitnessReport report) {
+        WitnessConfig witness = report.witness();
+        String state = switch (report.state()) {
+            case VOTING -> "voting";
+            case NOT_VOTING -> "not voting: it is catching up, or its disk is full or has stalled. See its log";
+            case DOWN -> "no node hears this witness: start or replace it";
+            case UNKNOWN -> "not known, as no node of its shard answers";
+        };
+        table.add(
+                witness.name(),
+                witness.site(),
+                witness.shard(),
+                report.state() == WitnessReport.State.DOWN ? "down" : "witness",
+                "-",
+                "-",
+                "-",
+                state);
     }
 
     /** A node that is still replaying its journal may show an earlier version than its shard's. */

@@ -5,10 +5,15 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.WitnessReport;
+import org.shortfall.cluster.Address;
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.InvalidInputException;
@@ -17,7 +22,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "up",
-        description = "Run the nodes of a local cluster that are not running, each as its own process, until stopped.")
+        description =
+                "Run the nodes and witnesses of a local cluster that are not running, each as its own process, until stopped.")
 final class UpCommand extends Subcommand {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration GRACE = Duration.ofSeconds(8);
@@ -36,7 +42,7 @@ final class UpCommand extends Subcommand {
         ClusterFolder folder = cluster.open();
         folder.config().nodes().forEach(UpCommand::requireLocal);
         try (ShortfallClient client = ClientOption.connect(folder)) {
-            startAll(folder, downAmong(client.status().join()));
+            startAll(folder, downAmong(folder.config(), client.status().join()));
             awaitReady(client);
         }
         for (StartedNode node : nodes) {
@@ -54,10 +60,10 @@ final class UpCommand extends Subcommand {
         }
     }
 
-    private static List<NodeConfig> downAmong(List<NodeReport> reports) {
-        List<NodeConfig> down = reports.stream()
-                .filter(report -> !report.isUp())
-                .map(NodeReport::node)
+    private static List<VoterConfig> downAmong(ClusterConfig config, List<NodeReport> reports) {
+        List<VoterConfig> down = Stream.<VoterConfig>concat(
+                        reports.stream().filter(report -> !report.isUp()).map(NodeReport::node),
+                        config.witnesses().stream().filter(witness -> !listens(witness.peerAddress())))
                 .toList();
         if (down.isEmpty()) {
             throw new InvalidInputException("every node is running already");
@@ -65,14 +71,14 @@ final class UpCommand extends Subcommand {
         return down;
     }
 
-    private void startAll(ClusterFolder folder, List<NodeConfig> down) throws IOException {
+    private void startAll(ClusterFolder folder, List<VoterConfig> down) throws IOException {
 
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopAll, "stop"));
-        for (NodeConfig node : down) {
+        for (VoterConfig node : down) {
             StartedNode started = StartedNode.start(folder, node.name(), upgrade.isGiven(), err());
             nodes.add(started);
             out().println(node.name() + "  pid " + started.process().pid() + "  "
-                    + folder.config().url(node));
+                    + (node instanceof NodeConfig replica ? folder.config().url(replica) : "witness"));
         }
         out().println("Their logs are in " + StartedNode.logFolder(folder));
     }
@@ -80,8 +86,12 @@ final class UpCommand extends Subcommand {
     private void awaitReady(ShortfallClient client) throws InterruptedException {
         while (nodes.stream().anyMatch(node -> node.process().isAlive())) {
             Thread.sleep(POLL);
-            boolean ready = client.status().join().stream()
-                    .allMatch(report -> report.isServing() && listensForHttp(report.node()));
+            List<NodeReport> reports = client.status().join();
+            // A node opens its HTTP port last, and may serve Java clients before then.
+            boolean ready = reports.stream()
+                            .allMatch(report ->
+                                    report.isServing() && listens(report.node().httpAddress()))
+                    && WitnessReport.from(client.cluster(), reports).stream().allMatch(WitnessReport::isVoting);
             requireNoneFailed();
             if (ready) {
                 out().println("The cluster is ready. Stop it with Ctrl-C.");
@@ -90,10 +100,9 @@ final class UpCommand extends Subcommand {
         }
     }
 
-    /** A node opens this port last, and may serve Java clients before then. */
-    private static boolean listensForHttp(NodeConfig node) {
+    private static boolean listens(Address address) {
         try (Socket socket = new Socket()) {
-            socket.connect(node.httpAddress().resolve(), (int) POLL.toMillis());
+            socket.connect(address.resolve(), (int) POLL.toMillis());
             return true;
         } catch (IOException notYet) {
             return false;

@@ -60,17 +60,17 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         }
     }
 
-    public Path dataFolder(NodeConfig node) {
+    public Path dataFolder(VoterConfig node) {
         return node.data() == null ? path.resolve("data").resolve(node.name()) : path.resolve(node.data());
     }
 
-    public Optional<Path> archiveFolder(NodeConfig node) {
+    public Optional<Path> archiveFolder(VoterConfig node) {
         return Optional.ofNullable(config.archive())
                 .map(archive -> path.resolve(archive.folder()).resolve(node.name()));
     }
 
     /** The launcher reads this file, if it exists. */
-    public Path jvmOptions(NodeConfig node) {
+    public Path jvmOptions(VoterConfig node) {
         return path.resolve("jvm").resolve(node.name() + ".options");
     }
 
@@ -86,16 +86,16 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         return tlsFolder().resolve("ca.key");
     }
 
-    public Path certificate(NodeConfig node) {
+    public Path certificate(VoterConfig node) {
         return tlsFolder().resolve("nodes").resolve(node.name() + ".crt");
     }
 
-    public Path privateKey(NodeConfig node) {
+    public Path privateKey(VoterConfig node) {
         return tlsFolder().resolve("nodes").resolve(node.name() + ".key");
     }
 
     /** The name in a node's certificate that peers and clients check, whatever address they reached it by. */
-    public static String certifiedName(NodeConfig node) {
+    public static String certifiedName(VoterConfig node) {
         return node.name() + ".shortfall.internal";
     }
 }

@@ -18,7 +18,8 @@ public record NodeConfig(
         int clientPort,
         int httpPort,
         int fixPort,
-        @Nullable String data) {
+        @Nullable String data)
+        implements VoterConfig {
 
     public NodeConfig {
         Checks.name("node", name);
@@ -31,10 +32,6 @@ public record NodeConfig(
         Checks.port("node " + name + "'s fix_port", fixPort);
     }
 
-    public Address peerAddress() {
-        return new Address(host, peerPort);
-    }
-
     public Address clientAddress() {
         return new Address(host, clientPort);
     }
@@ -43,12 +40,8 @@ public record NodeConfig(
         return new Address(host, httpPort);
     }
 
-    /** Where to listen on one of its ports: on loopback for a loopback host, otherwise on every interface. */
-    public Address listenAddress(int port) {
-        return new Address(peerAddress().isLoopback() ? host : "0.0.0.0", port);
-    }
-
-    List<Address> addresses() {
+    @Override
+    public List<Address> addresses() {
         return List.of(peerAddress(), clientAddress(), httpAddress(), new Address(host, fixPort));
     }
 }

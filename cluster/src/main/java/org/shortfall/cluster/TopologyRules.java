@@ -5,17 +5,24 @@ import static org.shortfall.cluster.Checks.require;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The rules that tie a cluster's sites, nodes, routes and slots together. */
 final class TopologyRules {
     private final List<Site> sites;
     private final List<NodeConfig> nodes;
+    private final List<WitnessConfig> witnesses;
+    private final List<VoterConfig> voters;
     private final Set<String> siteNames = new HashSet<>();
     private final Set<String> nodeNames = new HashSet<>();
 
-    TopologyRules(List<Site> sites, List<NodeConfig> nodes) {
+    TopologyRules(List<Site> sites, List<NodeConfig> nodes, List<WitnessConfig> witnesses) {
+        this.witnesses = witnesses;
+        this.voters =
+                Stream.<VoterConfig>concat(nodes.stream(), witnesses.stream()).toList();
         this.sites = sites;
         this.nodes = nodes;
     }
@@ -30,6 +37,9 @@ final class TopologyRules {
         for (int shard : slots.shards()) {
             require(shard >= 1 && shard <= shardCount, "the slot table names shard " + shard + ", which has no nodes");
         }
+        if (!witnesses.isEmpty()) {
+            checkWitnesses();
+        }
         checkAddresses(tls);
         checkRoutes(tls, routes);
     }
@@ -38,7 +48,7 @@ final class TopologyRules {
         for (Site site : sites) {
             require(siteNames.add(site.name()), "site " + site.name() + " is listed twice");
         }
-        for (NodeConfig node : nodes) {
+        for (VoterConfig node : voters) {
             require(nodeNames.add(node.name()), "node " + node.name() + " is listed twice");
             require(siteNames.contains(node.site()), "node " + node.name() + " is at the unknown site " + node.site());
         }
@@ -65,10 +75,40 @@ final class TopologyRules {
         }
     }
 
+    private void checkWitnesses() {
+        for (WitnessConfig witness : witnesses) {
+            require(
+                    nodes.stream().anyMatch(node -> isBeside(witness, node)),
+                    "witness %s is for shard %d, which has no node at site %s"
+                            .formatted(witness.name(), witness.shard(), witness.site()));
+        }
+        for (NodeConfig node : nodes) {
+            long count = witnesses.stream()
+                    .filter(witness -> isBeside(witness, node))
+                    .count();
+            require(
+                    count == WitnessConfig.PER_SITE,
+                    "shard %d has %d %s at site %s; a cluster has either no witnesses, or two for each shard at each of its sites"
+                            .formatted(node.shard(), count, count == 1 ? "witness" : "witnesses", node.site()));
+        }
+        Map<String, String> voterByPlace = new HashMap<>();
+        for (VoterConfig voter : voters) {
+            String other = voterByPlace.put(voter.shard() + " " + voter.host().toLowerCase(Locale.ROOT), voter.name());
+            require(
+                    other == null || voter.peerAddress().isLoopback(),
+                    "%s and %s are both on %s, which would take two of shard %d's votes with it; a host holds at most one voter of each shard"
+                            .formatted(other, voter.name(), voter.host(), voter.shard()));
+        }
+    }
+
+    private static boolean isBeside(WitnessConfig witness, NodeConfig node) {
+        return witness.shard() == node.shard() && witness.site().equals(node.site());
+    }
+
     private void checkAddresses(boolean tls) {
         Map<Address, String> owners = new HashMap<>();
         NodeConfig first = nodes.getFirst();
-        for (NodeConfig node : nodes) {
+        for (VoterConfig node : voters) {
             boolean loopback = node.peerAddress().isLoopback();
             require(tls || loopback, "node " + node.name() + " is not on loopback, so the cluster must use TLS");
             require(
@@ -89,8 +129,14 @@ final class TopologyRules {
             require(siteNames.contains(route.from()), label + " starts at an unknown site");
             require(nodeNames.contains(route.to()), label + " ends at an unknown node");
             require(seen.add(label), label + " is listed twice");
+            Address client = route.client();
             require(
-                    tls || (route.peer().isLoopback() && route.client().isLoopback()),
+                    client != null
+                            || witnesses.stream()
+                                    .anyMatch(witness -> witness.name().equals(route.to())),
+                    label + " needs peer and client");
+            require(
+                    tls || (route.peer().isLoopback() && (client == null || client.isLoopback())),
                     label + " leaves loopback, so the cluster must use TLS");
         }
     }

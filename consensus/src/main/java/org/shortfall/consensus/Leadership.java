@@ -32,7 +32,7 @@ final class Leadership {
      */
     private static final long NOTICE_WAIT_NS = MS;
 
-    /** Among nine, a follower's read needs a round of heartbeats. However many reads there are, rounds are this far apart. */
+    /** Among nine, a follower's read needs a fifth voter beside the leader and its own site's three, so the leader asks its witnesses. However many reads there are, it asks this seldom. */
     private static final long PROOF_INTERVAL_NS = MS;
 
     /** From this stamp until the next one that is recorded, no entry after {@code readIndex} was committed anywhere. */
@@ -54,6 +54,7 @@ final class Leadership {
     private final ArrayDeque<Stamped> stamps = new ArrayDeque<>();
     private long heartbeatAt = AwakeClock.NEVER;
     private boolean isProofWanted;
+    private long askedWitnessesAt = AwakeClock.NEVER;
     private List<Long> announcedCopies = List.of();
     private long highestAnnouncedCopy;
     private long announcedIndex;
@@ -161,7 +162,7 @@ final class Leadership {
         followers.forEach(Progress::sendNew);
         relay.flush();
         followers.forEach(Progress::repairIfDue);
-        if (clock.since(heartbeatAt) >= heartbeatNs()) {
+        if (clock.since(heartbeatAt) >= disk.heartbeatNs()) {
             heartbeatAt = clock.now();
             isProofWanted = false;
             voter.reads().takeAsk();
@@ -169,6 +170,10 @@ final class Leadership {
             followers.forEach(this::offerSnapshotIfNeeded);
         } else if (voter.reads().takeAsk()) {
             followers.forEach(this::sendHeartbeat);
+        } else if (clock.now() >= proofDeadline()) {
+            isProofWanted = false;
+            askedWitnessesAt = clock.now();
+            voter.quorum().witnessesOf(voter.self()).forEach(witness -> sendHeartbeat(follower(witness)));
         }
         if (clock.now() >= noticeHeldUntil) {
             announceProgress();
@@ -176,7 +181,9 @@ final class Leadership {
     }
 
     long deadline() {
-        long deadline = Math.min(heartbeatAt + heartbeatNs(), voter.reads().askDeadline());
+        long deadline = Math.min(
+                heartbeatAt + disk.heartbeatNs(),
+                Math.min(proofDeadline(), voter.reads().askDeadline()));
         return announcedIndex < knownIndex() ? Math.min(deadline, noticeHeldUntil) : deadline;
     }
 
@@ -219,8 +226,8 @@ final class Leadership {
         return followers.get(peer < voter.self() ? peer : peer - 1);
     }
 
-    private long heartbeatNs() {
-        return isProofWanted ? PROOF_INTERVAL_NS : disk.heartbeatNs();
+    private long proofDeadline() {
+        return isProofWanted ? askedWitnessesAt + PROOF_INTERVAL_NS : Long.MAX_VALUE;
     }
 
     private void proveOffice() {

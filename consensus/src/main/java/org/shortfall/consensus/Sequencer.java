@@ -489,7 +489,7 @@ public final class Sequencer {
 
     private void answerAmongNine(Link link, Hello hello) {
         if (!voter.isWitness() && Eras.areOneHistory(voter.log().end(), term())) {
-            link.send(new SnapshotReport(snapshots.latest()));
+            snapshots.reportIfDue(link);
         }
         if (hello.trust() != Trust.VERIFIED
                 && !roles.hasPledged()

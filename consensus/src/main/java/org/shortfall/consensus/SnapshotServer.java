@@ -2,6 +2,7 @@ package org.shortfall.consensus;
 
 import static org.shortfall.consensus.AwakeClock.MS;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,16 +17,21 @@ import org.shortfall.consensus.Message.ChunkRequest;
 final class SnapshotServer {
     static final long PIN_NS = 3000 * MS;
 
+    private static final long REPORTED_EVERY_NS = 500 * MS;
+
     /** A snapshot frees some 100,000 entries, too many to drop without holding up new ones. */
     private static final int DROPS_PER_TICK = 512;
 
     /** A snapshot that a peer is fetching, and after which it will need the log. */
     private record Pin(Snapshot snapshot, long askedAt) {}
 
+    private record Told(Snapshot snapshot, long at) {}
+
     private final Voter voter;
     private final EntryLog log;
     private final Map<Integer, Pin> pins = new TreeMap<>();
     private final ReplicaSnapshots ofReplicas = new ReplicaSnapshots();
+    private final Map<Integer, Told> told = new HashMap<>();
     private Snapshot latest;
     private long readingBytes;
     private long wantedAfterIndex = -1;
@@ -39,6 +45,18 @@ final class SnapshotServer {
 
     ReplicaSnapshots ofReplicas() {
         return ofReplicas;
+    }
+
+    /** Among nine: tells the peer of this replica's latest snapshot. One that is catching up may be waiting for that. */
+    void reportIfDue(Link peer) {
+        Told last = told.get(peer.peer());
+        if (last == null
+                || !last.snapshot().equals(latest)
+                || peer.peerTrust() != Trust.VERIFIED
+                || voter.clock().since(last.at()) >= REPORTED_EVERY_NS) {
+            told.put(peer.peer(), new Told(latest, voter.clock().now()));
+            peer.send(new SiteMessage.SnapshotReport(latest));
+        }
     }
 
     void onReport(int from, Snapshot snapshot) {

@@ -86,6 +86,12 @@ final class Metrics {
                 .addLabelValues(status.version());
         addFeeds(new Series<>(registry, "feed", status.feeds(), FeedStatus::feed));
         addPeers(new Series<>(registry, "peer", status.peers(), NodeStatus.Peer::name));
+        // The other two replicas come first.
+        new Series<>(registry, "peer", status.peers().stream().skip(2).toList(), NodeStatus.Peer::name)
+                .gauge(
+                        "witness_voting",
+                        "Whether the witness is in touch, verified and has room",
+                        it -> flag(it.witnessCounts()));
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, registry.scrape());

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Disk;
@@ -35,7 +36,7 @@ final class DataFolders {
 
     private DataFolders() {}
 
-    static void initialise(ClusterFolder cluster, NodeConfig node) {
+    static void initialise(ClusterFolder cluster, VoterConfig node) {
         DataFolder.initialise(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node));
     }
 
@@ -66,14 +67,26 @@ final class DataFolders {
         StorageOptions options = cluster.archiveFolder(node)
                 .map(archive -> StorageOptions.DEFAULTS.withArchive(() -> openArchive(archive, node)))
                 .orElse(StorageOptions.DEFAULTS);
-        closeToOthers(cluster.dataFolder(node));
         Integer historyMib = cluster.config().historyMib();
         if (historyMib != null) {
             options = options.withHistoryBytes(historyMib * 1024L * 1024L);
         }
+        return open(cluster, node, options, isOld);
+    }
+
+    /** For a witness, or for a node that is not about to run. */
+    static DataFolder openAsItIs(ClusterFolder cluster, VoterConfig voter) {
+        if (voter instanceof NodeConfig && OldRelease.lastRan(FileDisk.open(cluster.dataFolder(voter)))) {
+            throw needsUpgrade(cluster.dataFolder(voter));
+        }
+        return open(cluster, voter, StorageOptions.DEFAULTS, false);
+    }
+
+    private static DataFolder open(ClusterFolder cluster, VoterConfig node, StorageOptions options, boolean isOld) {
+        FileDisk disk = FileDisk.open(cluster.dataFolder(node));
+        closeToOthers(cluster.dataFolder(node));
         Consumer<String> events = event -> LOG.error("{} {}", node.name(), event);
-        DataFolder folder =
-                DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options, events);
+        DataFolder folder = DataFolder.open(disk, identity(cluster, node), options, events);
         try {
             if (isOld) {
                 folder.markUpgraded();
@@ -144,7 +157,7 @@ final class DataFolders {
         }
     }
 
-    private static FolderIdentity identity(ClusterFolder cluster, NodeConfig node) {
+    private static FolderIdentity identity(ClusterFolder cluster, VoterConfig node) {
         return new FolderIdentity(cluster.config().id().toString(), node.shard(), node.name());
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.Build;
 import org.shortfall.model.Input;
 import org.shortfall.replica.peers.Disputes;
@@ -57,8 +58,8 @@ public final class Node implements AutoCloseable {
                 ManagementFactory.getRuntimeMXBean().getUptime());
     }
 
-    /** Makes the data folder of a node of a new cluster. Only such folders can found one. */
-    public static void initialise(ClusterFolder cluster, NodeConfig node) {
+    /** Makes the data folder of a node or a witness of a new cluster. Only such folders can found one. */
+    public static void initialise(ClusterFolder cluster, VoterConfig node) {
         DataFolders.initialise(cluster, node);
     }
 
@@ -152,7 +153,7 @@ public final class Node implements AutoCloseable {
         ended.complete(true);
     }
 
-    private static String describe(@Nullable Throwable fault) {
+    static String describe(@Nullable Throwable fault) {
         return String.valueOf(fault instanceof IllegalStateException ? fault.getMessage() : fault);
     }
 
@@ -193,12 +194,16 @@ public final class Node implements AutoCloseable {
     private synchronized void standDown() {
         if (isRunning()) {
             hasStoodDown = true;
-            LOG.error(
-                    "{} has been replaced by a later process of that name, and takes no more part in its shard."
-                            + " Two machines run this node: turn the old one off for good. If this one is to stay, then restart its node",
-                    config.name());
+            logReplaced(config.name());
             running.close();
         }
+    }
+
+    static void logReplaced(String name) {
+        LOG.error(
+                "{} has been replaced by a later process of that name, and takes no more part in its shard."
+                        + " Two machines run this node: turn the old one off for good. If this one is to stay, then restart its node",
+                name);
     }
 
     private boolean isRunning() {

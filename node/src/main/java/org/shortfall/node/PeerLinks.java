@@ -16,18 +16,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.model.Timing;
 import org.shortfall.replica.Environment;
-import org.shortfall.replica.Replica;
+import org.shortfall.replica.ShardMember;
 import org.shortfall.replica.room.Heap;
 import org.shortfall.transport.NetworkLoop;
 import org.shortfall.transport.PeerMesh;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real world around a replica: its peers' sockets, timers, the log and the audit file. Confined to its loop. */
+/** The real world around a replica or a witness: its peers' sockets, timers, the log and the audit file. Confined to its loop. */
 final class PeerLinks implements Environment, PeerMesh.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final int MOST_VOTERS = ClusterConfig.REPLICAS * (1 + WitnessConfig.PER_SITE);
     private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final String node;
@@ -36,10 +38,10 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     private final StageThreads threads;
     private final Consumer<String> onDiverged;
     private final Runnable onReplaced;
-    private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
-    private final boolean[] isBroken = new boolean[ClusterConfig.REPLICAS];
+    private final long[] bytesSent = new long[MOST_VOTERS];
+    private final boolean[] isBroken = new boolean[MOST_VOTERS];
     private @Nullable PeerMesh mesh;
-    private @Nullable Replica replica;
+    private @Nullable ShardMember own;
     private @Nullable Future<?> nextTick;
     private boolean warnedOfRoundTrip;
 
@@ -58,9 +60,9 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
         this.onReplaced = onReplaced;
     }
 
-    void connect(PeerMesh toPeers, Replica toReplica) {
+    void connect(PeerMesh toPeers, ShardMember toMember) {
         mesh = toPeers;
-        replica = toReplica;
+        own = toMember;
         tickSoon();
     }
 
@@ -89,12 +91,12 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
         if (nextTick != null) {
             nextTick.cancel(false);
         }
-        nextTick = loop.schedule(() -> withReplica(this::tick), 0);
+        nextTick = loop.schedule(() -> withMember(this::tick), 0);
     }
 
-    private void tick(Replica ticked) {
+    private void tick(ShardMember ticked) {
         long waitNs = ticked.tick() - System.nanoTime();
-        nextTick = loop.schedule(() -> withReplica(this::tick), Math.max(waitNs, BUSY_TICK_NS));
+        nextTick = loop.schedule(() -> withMember(this::tick), Math.max(waitNs, BUSY_TICK_NS));
     }
 
     @Override
@@ -154,13 +156,13 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
 
     @Override
     public void onMessage(int member, byte[] message) {
-        withReplica(connected -> connected.onPeerMessage(member, message));
+        withMember(connected -> connected.onPeerMessage(member, message));
     }
 
     @Override
     public void onBulkLost(int member) {
         isBroken[member] = true;
-        withReplica(connected -> connected.onMessagesLost(member));
+        withMember(connected -> connected.onMessagesLost(member));
     }
 
     @Override
@@ -168,12 +170,12 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
         // A link that was only full needs no notice, as the replica tries again at its next tick.
         if (isBroken[member]) {
             isBroken[member] = false;
-            withReplica(connected -> connected.onLinkRestored(member));
+            withMember(connected -> connected.onLinkRestored(member));
         }
     }
 
-    private void withReplica(Consumer<Replica> action) {
-        Replica connected = replica;
+    private void withMember(Consumer<ShardMember> action) {
+        ShardMember connected = own;
         if (connected != null) {
             threads.run(() -> action.accept(connected));
         }

@@ -14,7 +14,6 @@ import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Input;
@@ -102,15 +101,12 @@ final class RunningReplica implements AutoCloseable {
     }
 
     private static ReplicaSettings settings(ClusterConfig config, NodeConfig node, Sizing sizing) {
-        List<NodeConfig> members = config.members(node.shard());
-        List<Integer> priorities = members.stream()
-                .map(member -> config.isPreferredLeader(member) ? 1 : 0)
-                .toList();
+
         return new ReplicaSettings(
                 node.shard(),
                 node.site(),
-                members.stream().map(NodeConfig::name).toList(),
-                Settings.of(config.memberNumber(node), priorities).withinHeap(JvmHeap.INSTANCE.sizeBytes()),
+                Voters.names(config, node),
+                Voters.settings(config, node),
                 // Tests and `check` lower this at all three nodes, to meet many snapshots in a short run. Leave it
                 // otherwise:
                 // at half, twice as many seconds had longer waits, and starts were no quicker (journal/stalls.md).

@@ -38,7 +38,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.shortfall.cluster.ClusterFolder;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 
 /** One cluster's private authority. Keys are P-256, which browsers and curl accept too. */
@@ -84,7 +84,7 @@ final class CertificateAuthority {
     private static Instant nextDate(ClusterFolder folder, Instant now) throws IOException {
         List<Path> files = Stream.concat(
                         Stream.of(folder.caCertificate()),
-                        folder.config().nodes().stream().map(folder::certificate))
+                        folder.config().voters().stream().map(folder::certificate))
                 .filter(Files::exists)
                 .toList();
         Instant date = now.minus(CLOCK_ALLOWANCE);
@@ -106,7 +106,7 @@ final class CertificateAuthority {
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign)));
     }
 
-    Credentials issue(NodeConfig node) throws GeneralSecurityException, IOException {
+    Credentials issue(VoterConfig node) throws GeneralSecurityException, IOException {
         KeyPair nodeKeys = newKeys();
         GeneralName[] names = {
             new GeneralName(GeneralName.dNSName, ClusterFolder.certifiedName(node)),

@@ -3,9 +3,11 @@ package org.shortfall.provision;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.model.InvalidInputException;
 
 /** The configuration of a cluster that has grown. Its present nodes stay as they are. */
@@ -20,15 +22,19 @@ public final class Growth {
                     "this cluster is not on loopback, so give its topology file with the new nodes added: --topology FILE");
         }
         Topologies.requireFitsLocally(shards);
-        int port = present.nodes().stream().mapToInt(NodeConfig::peerPort).max().orElseThrow();
+        int port = Topologies.lastPort(present) + 1;
         List<NodeConfig> added = new ArrayList<>();
         for (int shard = present.shardCount() + 1; shard <= shards; shard++) {
             for (NodeConfig sibling : present.members(1)) {
-                port += Topologies.PORTS_PER_NODE;
                 added.add(Topologies.onLoopback(sibling.site(), shard, port));
+                port += Topologies.PORTS_PER_NODE;
             }
         }
-        return present.withShards(added, List.of());
+        if (!present.hasWitnesses()) {
+            return present.withShards(added, List.of(), List.of());
+        }
+        Topologies.requireWitnessesFitLocally(shards);
+        return present.withShards(added, Topologies.witnessesOnLoopback(added, port), List.of());
     }
 
     /** The file describes the whole cluster, and only its further shards' nodes and their routes are taken from it. */
@@ -43,9 +49,33 @@ public final class Growth {
                 .filter(node -> node.shard() > present.shardCount())
                 .toList();
         List<Route> routes = described.routes().stream()
-                .filter(route -> added.contains(described.node(route.to())))
+                .filter(route -> described.voter(route.to()).shard() > present.shardCount())
                 .toList();
-        return present.withShards(added, routes);
+        List<WitnessConfig> witnesses = described.witnesses().stream()
+                .filter(witness -> witness.shard() > present.shardCount())
+                .toList();
+        return present.withShards(added, witnesses, routes);
+    }
+
+    /** Nine voters for each shard. Only the witnesses and their routes are taken from the file, which a loopback cluster does without. */
+    public static ClusterConfig withWitnesses(ClusterConfig present, @Nullable Path topologyFile) {
+        if (present.hasWitnesses()) {
+            throw new InvalidInputException("the cluster has witnesses already");
+        } else if (topologyFile == null
+                && !present.nodes().getFirst().peerAddress().isLoopback()) {
+            throw new InvalidInputException(
+                    "this cluster is not on loopback, so give its topology file with the witnesses added: --topology FILE");
+        } else if (topologyFile == null) {
+            return Topologies.withLocalWitnesses(present);
+        }
+        ClusterConfig described = Topologies.read(topologyFile);
+        if (!described.hasWitnesses()) {
+            throw new InvalidInputException(topologyFile + " has no [[witnesses]]");
+        }
+        List<Route> routes = described.routes().stream()
+                .filter(route -> described.voter(route.to()) instanceof WitnessConfig)
+                .toList();
+        return present.withWitnesses(described.witnesses(), routes);
     }
 
     private static void requireMore(ClusterConfig present, int shards) {

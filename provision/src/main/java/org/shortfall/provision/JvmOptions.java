@@ -3,6 +3,7 @@ package org.shortfall.provision;
 import java.util.Locale;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 
 /** A node's own JVM options. They are shares of memory and not sizes, as a cluster is often created on another machine. */
 final class JvmOptions {
@@ -21,7 +22,7 @@ final class JvmOptions {
                 -XX:MaxRAMPercentage=%.1f
                 """, node.name(), HEAP_PERCENT_OF_HOST / sharing);
         if (sharing > 1) {
-            return text + onASharedHost(isLocal && Runtime.getRuntime().availableProcessors() < 4);
+            return text + onASharedHost() + compilersOf(node);
         }
         return cluster.shardCount() == 1 ? text : text + """
                 # Every node holds every instrument, and a cluster of several shards may have a million.
@@ -29,7 +30,7 @@ final class JvmOptions {
                 """;
     }
 
-    private static String onASharedHost(boolean hasFewCores) {
+    private static String onASharedHost() {
         return """
                 # Other nodes share this host, so the heap starts small and grows as it must.
                 -XX:InitialRAMPercentage=1.5
@@ -39,9 +40,27 @@ final class JvmOptions {
                 -XX:G1NewSizePercent=5
                 -XX:G1MaxNewSizePercent=60
                 -XX:MaxTenuringThreshold=1
-                """ + (hasFewCores ? """
+                """;
+    }
+
+    private static String compilersOf(VoterConfig voter) {
+        boolean hasFewCores =
+                voter.peerAddress().isLoopback() && Runtime.getRuntime().availableProcessors() < 4;
+        return hasFewCores ? """
                 # On so few cores, the nodes' optimizing compilers would starve the cluster for a minute.
                 -XX:TieredStopAtLevel=1
-                """ : "");
+                """ : "";
+    }
+
+    static String ofWitness(VoterConfig witness) {
+        return """
+        # The JVM's options for witness %s, which you may edit. They override the installation's jvm/node.options.
+        # It needs more than its first heap only while two replicas are down: 1 GiB then holds its place in 6 million entries.
+        -Xms96m
+        -Xmx1g
+        -XX:MaxNewSize=32m
+        -XX:MaxTenuringThreshold=1
+        -XX:ActiveProcessorCount=2
+        """.formatted(witness.name()) + compilersOf(witness);
     }
 }

@@ -13,6 +13,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.DurableFiles;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.NodeCredentials;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.IssueToken;
 
@@ -28,7 +29,7 @@ public final class Provisioner {
             Files.createDirectories(path);
             DurableFiles.replaceSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
             writeNodeToken(folder);
-            writeJvmOptions(folder, config.nodes());
+            writeJvmOptions(folder, config.voters());
             if (config.tls()) {
                 writeCertificates(folder, new CertificateAuthority(config.id()));
             }
@@ -52,7 +53,7 @@ public final class Provisioner {
     }
 
     /** Writes the options and certificates of nodes that are about to join the folder's cluster. */
-    public static void addNodes(ClusterFolder folder, List<NodeConfig> nodes) {
+    public static void addNodes(ClusterFolder folder, List<? extends VoterConfig> nodes) {
         try {
             writeJvmOptions(folder, nodes);
             if (folder.config().tls()) {
@@ -66,14 +67,18 @@ public final class Provisioner {
     }
 
     /** For a host whose copy of the cluster's folder lacks the node's file. */
-    public static void writeJvmOptions(ClusterFolder folder, NodeConfig node) throws IOException {
+    public static void writeJvmOptions(ClusterFolder folder, VoterConfig node) throws IOException {
         writeJvmOptions(folder, List.of(node));
     }
 
-    private static void writeJvmOptions(ClusterFolder folder, List<NodeConfig> nodes) throws IOException {
-        for (NodeConfig node : nodes) {
+    private static void writeJvmOptions(ClusterFolder folder, List<? extends VoterConfig> nodes) throws IOException {
+        for (VoterConfig node : nodes) {
             Files.createDirectories(folder.jvmOptions(node).getParent());
-            DurableFiles.replace(folder.jvmOptions(node), JvmOptions.of(node, folder.config()));
+            DurableFiles.replace(
+                    folder.jvmOptions(node),
+                    node instanceof NodeConfig replica
+                            ? JvmOptions.of(replica, folder.config())
+                            : JvmOptions.ofWitness(node));
         }
     }
 
@@ -112,12 +117,12 @@ public final class Provisioner {
     private static void writeCertificates(ClusterFolder folder, CertificateAuthority authority)
             throws IOException, GeneralSecurityException {
         write(authority.own(), folder.caCertificate(), folder.caKey());
-        issue(authority, folder, folder.config().nodes());
+        issue(authority, folder, folder.config().voters());
     }
 
-    private static void issue(CertificateAuthority authority, ClusterFolder folder, List<NodeConfig> nodes)
+    private static void issue(CertificateAuthority authority, ClusterFolder folder, List<? extends VoterConfig> nodes)
             throws IOException, GeneralSecurityException {
-        for (NodeConfig node : nodes) {
+        for (VoterConfig node : nodes) {
             write(authority.issue(node), folder.certificate(node), folder.privateKey(node));
         }
     }

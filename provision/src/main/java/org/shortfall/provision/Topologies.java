@@ -14,10 +14,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Site;
 import org.shortfall.cluster.SlotTable;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.model.InvalidInputException;
 
 /** Configurations for new clusters, each with a new id. */
@@ -43,6 +45,40 @@ public final class Topologies {
         }
         return new ClusterConfig(
                 UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, null, SlotTable.even(shards), List.of());
+    }
+
+    /** The same loopback cluster with nine voters for each shard. The witnesses take the ports after its last. */
+    public static ClusterConfig withLocalWitnesses(ClusterConfig cluster) {
+        requireWitnessesFitLocally(cluster.shardCount());
+        return cluster.withWitnesses(witnessesOnLoopback(cluster.nodes(), lastPort(cluster) + 1), List.of());
+    }
+
+    static void requireWitnessesFitLocally(int shards) {
+        int most = LOCAL_PORTS / ((PORTS_PER_NODE + WitnessConfig.PER_SITE) * ClusterConfig.REPLICAS);
+        if (shards > most) {
+            throw new InvalidInputException(
+                    "a local cluster with witnesses has 1 to " + most + " shards, not " + shards);
+        }
+    }
+
+    static int lastPort(ClusterConfig cluster) {
+        return cluster.voters().stream()
+                .flatMap(voter -> voter.addresses().stream())
+                .mapToInt(Address::port)
+                .max()
+                .orElseThrow();
+    }
+
+    static List<WitnessConfig> witnessesOnLoopback(List<NodeConfig> nodes, int firstPort) {
+        List<WitnessConfig> witnesses = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            for (int number = 1; number <= WitnessConfig.PER_SITE; number++) {
+                String name = WitnessConfig.defaultName(node.site(), node.shard(), number);
+                witnesses.add(new WitnessConfig(
+                        name, node.site(), node.shard(), node.host(), firstPort + witnesses.size(), null));
+            }
+        }
+        return witnesses;
     }
 
     static void requireFitsLocally(int shards) {

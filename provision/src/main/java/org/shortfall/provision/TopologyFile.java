@@ -15,12 +15,14 @@ import org.shortfall.cluster.Route;
 import org.shortfall.cluster.Site;
 import org.shortfall.cluster.SlotTable;
 import org.shortfall.cluster.TomlFiles;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.model.InvalidInputException;
 
 /** What an operator writes to describe a cluster: the configuration, less all that has a default. */
 record TopologyFile(
         @Nullable List<Site> sites,
         @Nullable List<Node> nodes,
+        @Nullable List<Witness> witnesses,
         @Nullable List<Route> routes,
         @Nullable Integer historyMib,
         @Nullable Integer feedClockErrorMs,
@@ -64,6 +66,39 @@ record TopologyFile(
         }
     }
 
+    record Witness(
+            @Nullable String name,
+            @Nullable String site,
+            @Nullable Integer shard,
+            @Nullable String host,
+            @Nullable Integer peerPort,
+            @Nullable String data) {
+        private static final int FIRST_PORT = 7480;
+
+        /** By default a site's first two witnesses are for shard 1, and a host's witnesses take one port each. */
+        WitnessConfig withDefaults(List<WitnessConfig> earlier) {
+            if (site == null || host == null) {
+                throw new InvalidInputException("witness number " + (earlier.size() + 1) + " needs a site and a host");
+            }
+            List<WitnessConfig> atSite =
+                    earlier.stream().filter(other -> other.site().equals(site)).toList();
+            int atHost = (int)
+                    earlier.stream().filter(other -> other.host().equals(host)).count();
+            int shardNumber = requireNonNullElse(shard, atSite.size() / WitnessConfig.PER_SITE + 1);
+            long number = atSite.stream()
+                            .filter(other -> other.shard() == shardNumber)
+                            .count()
+                    + 1;
+            return new WitnessConfig(
+                    requireNonNullElse(name, WitnessConfig.defaultName(site, shardNumber, number)),
+                    site,
+                    shardNumber,
+                    host,
+                    requireNonNullElse(peerPort, FIRST_PORT + atHost),
+                    data);
+        }
+    }
+
     static ClusterConfig read(Path file) {
         TopologyFile topology = TomlFiles.read(file, FORMAT_VERSION, TopologyFile.class);
         try {
@@ -78,12 +113,17 @@ record TopologyFile(
         for (Node node : requireNonNullElse(nodes, List.<Node>of())) {
             configs.add(node.withDefaults(configs));
         }
+        List<WitnessConfig> witnessConfigs = new ArrayList<>();
+        for (Witness witness : requireNonNullElse(witnesses, List.<Witness>of())) {
+            witnessConfigs.add(witness.withDefaults(witnessConfigs));
+        }
         int shards = configs.stream().mapToInt(NodeConfig::shard).max().orElse(1);
         return new ClusterConfig(
                 UUID.randomUUID(),
                 true,
                 sites != null ? sites : impliedSites(configs),
                 configs,
+                witnessConfigs,
                 requireNonNullElse(routes, List.of()),
                 historyMib,
                 feedClockErrorMs,

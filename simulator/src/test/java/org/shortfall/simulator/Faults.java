@@ -6,20 +6,22 @@ import static org.shortfall.simulator.Timeline.SECOND;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.shortfall.replica.Replica;
 import org.shortfall.storage.SimulatedDisk;
 
-/** Draws faults that overlap freely, but for the one assumption: only one disk is damaged at a time. */
+/** Draws faults that overlap freely, but for the one assumption: all damaged disks are at one site. */
 final class Faults {
     private final Simulation simulation;
     private final Timeline timeline;
     private final Network network;
     private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
     private final List<Consumer<Machine>> kinds = new ArrayList<>();
-    private Machine damaged;
+    private final Set<Machine> damaged = new LinkedHashSet<>();
 
     Faults(Simulation simulation) {
         this.simulation = simulation;
@@ -28,10 +30,10 @@ final class Faults {
         List<Consumer<Machine>> all = List.of(
                 machine -> stop(machine, Machine::kill),
                 machine -> stop(machine, Machine::losePower),
-                _ -> simulation.machines.forEach(machine -> stop(machine, Machine::losePower)),
+                _ -> simulation.voters.forEach(machine -> stop(machine, Machine::losePower)),
                 machine -> machine.pauseFor(aWhile()),
                 machine -> machine.disk.crashAfter(timeline.between(0, 60)),
-                _ -> simulation.machines.forEach(machine -> machine.disk.crashAfter(timeline.between(0, 4))),
+                _ -> simulation.voters.forEach(machine -> machine.disk.crashAfter(timeline.between(0, 4))),
                 this::retire,
                 this::isolate,
                 this::darken,
@@ -49,11 +51,43 @@ final class Faults {
         for (long count = timeline.between(2, 8); count > 0; count--) {
             kinds.add(timeline.any(all));
         }
+        if (!simulation.witnesses.isEmpty()) {
+            kinds.add(timeline.any(List.of(this::unplug, this::restoreBackup, this::forgetInTheDark)));
+            kinds.replaceAll(kind -> machine -> groupOf(machine).forEach(kind));
+        }
+    }
+
+    /** Among nine, a fault strikes one machine, its whole site, or a few anywhere. */
+    private List<Machine> groupOf(Machine victim) {
+        return switch (timeline.random.nextInt(3)) {
+            case 0 -> List.of(victim);
+            case 1 -> simulation.siteOf(victim);
+            default ->
+                simulation.voters.stream().filter(_ -> timeline.chance(0.3)).toList();
+        };
+    }
+
+    private void unplug(Machine machine) {
+        machine.log("is unplugged");
+        during(() -> network.unplug(machine.member), () -> network.plugIn(machine.member));
+    }
+
+    /** Two sites save fills that the third misses. One of them then returns with old disks, and can reach only the third. */
+    private void forgetInTheDark(Machine machine) {
+        int absent = otherSite(machine);
+        int current = 3 - machine.site - absent;
+        simulation.siteOf(machine).forEach(voter -> backups.put(voter.member, voter.disk.copy()));
+        network.isolate(absent);
+        simulation.run(timeline.between(100 * MS, 700 * MS));
+        network.isolate(current);
+        simulation.siteOf(machine).forEach(this::restoreBackup);
+        network.heal(machine.site, absent);
+        timeline.after(timeline.between(SECOND, 3 * SECOND), network::healAll);
     }
 
     /** Gives each machine an archive, and adds hung archives and narrow links to the kinds. */
     Faults withOutages() {
-        for (Machine machine : simulation.machines) {
+        for (Machine machine : simulation.voters) {
             machine.kill();
             machine.archive = new SimulatedDisk(timeline.random.nextLong());
             machine.start();
@@ -104,8 +138,8 @@ final class Faults {
                             .orElse(anyMachine())
                     : anyMachine();
             Machine saved = anyMachine();
-            if (!backups.containsKey(saved.site) || timeline.chance(0.2)) {
-                backups.put(saved.site, saved.disk.copy());
+            if (!backups.containsKey(saved.member) || timeline.chance(0.2)) {
+                backups.put(saved.member, saved.disk.copy());
             }
             timeline.any(kinds).accept(victim);
             simulation.run(timeline.chance(0.3) ? timeline.between(0, 30 * MS) : timeline.between(0, 600 * MS));
@@ -114,9 +148,9 @@ final class Faults {
     }
 
     private void noteRepair() {
-        Machine suspect = damaged;
-        if (suspect != null) {
-            suspect.status(status -> damaged = status.verified() ? null : damaged);
+        if (!damaged.isEmpty()) {
+            damaged.forEach(suspect ->
+                    suspect.askIfVerified(isVerified -> damaged.removeIf(each -> isVerified && each.equals(suspect))));
             simulation.run(10 * MS);
         }
     }
@@ -175,15 +209,15 @@ final class Faults {
     }
 
     private void restoreBackup(Machine machine) {
-        SimulatedDisk backup = backups.get(machine.site);
+        SimulatedDisk backup = backups.get(machine.member);
         if (backup != null) {
             damage(machine, () -> machine.disk.restore(backup));
         }
     }
 
     private void damage(Machine machine, Runnable harm) {
-        if (damaged == null || damaged.equals(machine)) {
-            damaged = machine;
+        if (damaged.stream().allMatch(other -> other.site == machine.site)) {
+            damaged.add(machine);
             machine.historyHasHoles = true;
             machine.log("has its disk damaged");
             stop(machine, Machine::losePower);
@@ -242,7 +276,7 @@ final class Faults {
     }
 
     private Machine anyMachine() {
-        return timeline.any(simulation.machines);
+        return timeline.any(simulation.voters);
     }
 
     private int otherSite(Machine machine) {

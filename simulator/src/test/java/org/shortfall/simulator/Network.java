@@ -5,6 +5,7 @@ import static org.shortfall.simulator.Timeline.US;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /** Three sites' links: 2 ms round trips between the first two, and 35 ms to the third. */
@@ -22,13 +23,18 @@ final class Network {
         UnaryOperator<byte[]> corruption = UnaryOperator.identity();
     }
 
+    final int voters;
+
     private final Timeline timeline;
     private final List<Machine> machines;
-    private final Link[][] links = new Link[3][3];
+    private final Link[][] links;
     private final long[] lastContactNs = new long[3];
     private double loss = USUAL_LOSS;
 
-    Network(Timeline timeline, List<Machine> machines) {
+    /** @param machines every voter's, by its number */
+    Network(Timeline timeline, int voters, List<Machine> machines) {
+        this.voters = voters;
+        links = new Link[voters][voters];
         this.timeline = timeline;
         this.machines = machines;
         for (Link[] from : links) {
@@ -41,8 +47,10 @@ final class Network {
         if (link.cut) {
             return;
         }
-        lastContactNs[from] = timeline.nowNs();
-        lastContactNs[to] = timeline.nowNs();
+        if (from % 3 != to % 3) {
+            lastContactNs[from % 3] = timeline.nowNs();
+            lastContactNs[to % 3] = timeline.nowNs();
+        }
         long arrivalNs = timeline.nowNs() + oneWayNs(from, to);
         boolean lost = timeline.chance(loss);
         if (urgent) {
@@ -66,25 +74,30 @@ final class Network {
         int connection = links[from][to].connection;
         timeline.at(atNs, () -> {
             if (links[from][to].connection == connection) {
-                machines.get(to).drive(replica -> replica.onPeerMessage(from, message));
+                machines.get(to).driveMember(member -> member.onPeerMessage(from, message));
             }
         });
     }
 
     private long oneWayNs(int from, int to) {
-        return from == FAR || to == FAR ? timeline.between(17_500 * US, 19 * MS) : timeline.between(MS, 1250 * US);
+        if (from % 3 == to % 3) {
+            return timeline.between(50 * US, 200 * US);
+        }
+        return from % 3 == FAR || to % 3 == FAR
+                ? timeline.between(17_500 * US, 19 * MS)
+                : timeline.between(MS, 1250 * US);
     }
 
     void reportBreak(int one, int other) {
-        machines.get(one).drive(replica -> replica.onMessagesLost(other));
-        machines.get(other).drive(replica -> replica.onMessagesLost(one));
+        machines.get(one).driveMember(member -> member.onMessagesLost(other));
+        machines.get(other).driveMember(member -> member.onMessagesLost(one));
     }
 
     /** For a break after which the link carries nothing that was sent before. */
     private void reportReconnection(int one, int other) {
         reportBreak(one, other);
-        machines.get(one).drive(replica -> replica.onLinkRestored(other));
-        machines.get(other).drive(replica -> replica.onLinkRestored(one));
+        machines.get(one).driveMember(member -> member.onLinkRestored(other));
+        machines.get(other).driveMember(member -> member.onLinkRestored(one));
     }
 
     /** Whether no message has left this site or set out for it since then. */
@@ -94,7 +107,29 @@ final class Network {
 
     void cutOneWay(int from, int to) {
         timeline.trace("cut " + from + " -> " + to);
-        links[from][to].cut = true;
+        forEachLink(from, to, (sender, recipient) -> links[sender][recipient].cut = true);
+    }
+
+    /** Cuts one machine off from all others, also at its own site. */
+    void unplug(int member) {
+        for (int other = 0; other < voters; other++) {
+            links[member][other].cut = true;
+            links[other][member].cut = true;
+        }
+    }
+
+    void plugIn(int member) {
+        for (int step = 1; step < voters; step++) {
+            healLink(member, (member + step) % voters);
+        }
+    }
+
+    private void forEachLink(int fromSite, int toSite, BiConsumer<Integer, Integer> action) {
+        for (int from = fromSite; from < voters; from += 3) {
+            for (int to = toSite; to < voters; to += 3) {
+                action.accept(from, to);
+            }
+        }
     }
 
     void cut(int one, int other) {
@@ -107,7 +142,11 @@ final class Network {
         cut(site, (site + 2) % 3);
     }
 
-    void heal(int one, int other) {
+    void heal(int site, int otherSite) {
+        forEachLink(site, otherSite, this::healLink);
+    }
+
+    private void healLink(int one, int other) {
         if (links[one][other].cut || links[other][one].cut) {
             timeline.trace("heal " + one + " - " + other);
             links[one][other].cut = false;

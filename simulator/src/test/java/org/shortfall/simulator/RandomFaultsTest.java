@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.SECOND;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.shortfall.replica.ReplicaSettings;
 
 /** Set {@code simulator.first} and {@code simulator.seeds} to run others, and {@code simulator.trace} to watch one. */
 class RandomFaultsTest {
@@ -50,6 +52,30 @@ class RandomFaultsTest {
         requireNoFailure(Math.ceilDiv(SEEDS, 40), seed -> run(new Simulation(seed, true), Faults::afterPairing));
     }
 
+    @Test
+    void alsoWithNineVoters() {
+        requireNoFailure(Math.ceilDiv(SEEDS, 8), seed -> run(Simulation.ofNine(seed), UnaryOperator.identity()));
+    }
+
+    @Test
+    void alsoWithNineVotersWhileLedgersAndFilesHang() {
+        requireNoFailure(
+                Math.ceilDiv(SEEDS, 40),
+                seed -> run(
+                        Simulation.ofNine(seed),
+                        faults -> faults.withOutages().withStuckNodes().withHungFiles()));
+    }
+
+    @Test
+    void alsoWithNineVotersAndTheShippedSettings() {
+        OptionalLong snapshotEveryBytes = OptionalLong.of(ReplicaSettings.SNAPSHOT_EVERY_BYTES);
+        requireNoFailure(
+                Math.ceilDiv(SEEDS, 80),
+                seed -> run(
+                        new Simulation(seed, true, snapshotEveryBytes, 9),
+                        seed % 2 == 0 ? Faults::afterPairing : UnaryOperator.identity()));
+    }
+
     private static void requireNoFailure(long seeds, LongConsumer run) {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         LongStream.range(FIRST, FIRST + seeds)
@@ -84,7 +110,7 @@ class RandomFaultsTest {
     private static long run(Simulation simulation, UnaryOperator<Faults> more) {
         more.apply(new Faults(simulation)).strikeFor(3 * SECOND);
         simulation.healAndCheck();
-        assertThat(simulation.machines)
+        assertThat(simulation.voters)
                 .as("no replica's state may ever differ")
                 .allMatch(machine -> machine.rebuilds == 0);
         return simulation.timeline.fingerprint();

@@ -8,6 +8,7 @@ import static org.shortfall.simulator.Timeline.SECOND;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.shortfall.model.CloseSource;
 import org.shortfall.protocol.Records;
 
@@ -39,6 +40,13 @@ final class Scenario {
 
     static void play(long seed, Consumer<Scenario> script) {
         play(new Scenario(new Simulation(seed)), script);
+    }
+
+    static void playWithNine(Consumer<Scenario> script) {
+        long first = Long.getLong("simulator.first", 1);
+        LongStream.range(first, first + Long.getLong("simulator.scenarios", SEEDS))
+                .parallel()
+                .forEach(seed -> play(new Scenario(Simulation.ofNine(seed)), script));
     }
 
     static void playWithSnapshotsEvery(long bytes, Consumer<Scenario> script) {

@@ -34,6 +34,11 @@ final class Simulation {
 
     final Timeline timeline;
     final List<Machine> machines = new ArrayList<>();
+    final List<Machine> witnesses = new ArrayList<>();
+
+    /** The replicas' machines, and then the witnesses'. */
+    final List<Machine> voters = new ArrayList<>();
+
     final Network network;
     final Judge judge;
     final List<Feed> feeds = new ArrayList<>();
@@ -50,14 +55,23 @@ final class Simulation {
     }
 
     Simulation(long seed, boolean fullSize, OptionalLong statedSnapshotEveryBytes) {
+        this(seed, fullSize, statedSnapshotEveryBytes, 3);
+    }
+
+    static Simulation ofNine(long seed) {
+        return new Simulation(seed, false, OptionalLong.empty(), 9);
+    }
+
+    Simulation(long seed, boolean fullSize, OptionalLong statedSnapshotEveryBytes, int voterCount) {
         timeline = new Timeline(seed);
-        network = new Network(timeline, machines);
+        network = new Network(timeline, voterCount, voters);
         judge = new Judge(timeline);
         long snapshotEveryBytes = statedSnapshotEveryBytes.orElseGet(() -> timeline.between(40_000, 400_000));
-        for (int site = 0; site < 3; site++) {
-            machines.add(new Machine(site, timeline, network, snapshotEveryBytes, fullSize));
+        for (int member = 0; member < voterCount; member++) {
+            voters.add(new Machine(member, timeline, network, snapshotEveryBytes, fullSize));
+            (member < 3 ? machines : witnesses).add(voters.getLast());
         }
-        machines.forEach(Machine::start);
+        voters.forEach(Machine::start);
         for (int feed = 0; feed < Firm.FEEDS; feed++) {
             feeds.add(new Feed(feed, timeline, machines, judge));
         }
@@ -98,6 +112,7 @@ final class Simulation {
         if (!timeline.runUntil(condition, PATIENCE_NS)) {
             List<String> states = new ArrayList<>();
             machines.forEach(machine -> machine.status(status -> states.add(status.toString())));
+            witnesses.forEach(witness -> states.add(witness.witnessStatus()));
             run(50 * MS);
             throw new AssertionError("Heals: still waiting for " + what + ":\n" + String.join("\n", states));
         }
@@ -105,6 +120,19 @@ final class Simulation {
 
     void awaitServing() {
         await("all three to serve", () -> machines.stream().allMatch(Machine::isServing));
+        for (Machine witness : witnesses) {
+            boolean[] isVerified = {false};
+            await("a witness to be verified", () -> {
+                witness.askIfVerified(answer -> isVerified[0] = answer);
+                run(5 * MS);
+                return isVerified[0];
+            });
+        }
+    }
+
+    /** The replica at its site, and then the witnesses. */
+    List<Machine> siteOf(Machine machine) {
+        return voters.stream().filter(voter -> voter.site == machine.site).toList();
     }
 
     Machine leader() {
@@ -123,9 +151,7 @@ final class Simulation {
     /** Ends every fault, lets the cluster recover by itself, and checks all that it holds at every site. */
     void healAndCheck() {
         heal();
-        await(
-                "stalled disks to move",
-                () -> machines.stream().allMatch(it -> it.diskStalledUntilNs <= timeline.nowNs()));
+        await("stalled disks to move", () -> voters.stream().allMatch(it -> it.diskStalledUntilNs <= timeline.nowNs()));
         traders.forEach(trader -> trader.trading = false);
         await("every fill's acknowledgement", () -> traders.stream().allMatch(Trader::isSettled));
         awaitServing();
@@ -190,7 +216,8 @@ final class Simulation {
     void heal() {
         network.healAll();
         network.setLoss(0.001);
-        for (Machine machine : machines) {
+        for (Machine machine : voters) {
+            network.plugIn(machine.member);
             machine.clockErrorNs = 0;
             machine.diskDelayNs = 0;
             machine.bookDelayNs = 0;

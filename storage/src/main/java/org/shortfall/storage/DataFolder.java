@@ -1,6 +1,7 @@
 package org.shortfall.storage;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -215,6 +216,17 @@ public final class DataFolder implements AutoCloseable {
             archive.pastBadSectors(smaller::trim);
         }
         return smaller.usedBytes() < usedBytes;
+    }
+
+    /** For a witness, which keeps no history: drops all before the newest snapshot. */
+    public void trimToNewestSnapshot() {
+        retention(0).keepOnlyNewest();
+    }
+
+    /** Reads the journal from the segment that holds the entry after this one. Close it before any trimming. */
+    public Optional<Replay> recordsAfter(long index) {
+        List<Segment> segments = Segment.holdingAllAfter(index, Segment.list(disk));
+        return segments.isEmpty() ? Optional.empty() : Optional.of(new Replay(null, index, segments, Long.MAX_VALUE));
     }
 
     /** Any thread may call it. */

@@ -13,10 +13,16 @@ import org.shortfall.storage.Recovery.Condition;
 public final class Replay implements AutoCloseable {
     private final @Nullable SnapshotFile snapshot;
     private final JournalReader reader;
+    private final long afterIndex;
     private final long lastIndex;
     private boolean atGap;
 
     Replay(@Nullable SnapshotFile snapshot, List<Segment> segments, long lastIndex) {
+        this(snapshot, snapshot == null ? 0 : snapshot.id().index(), segments, lastIndex);
+    }
+
+    Replay(@Nullable SnapshotFile snapshot, long afterIndex, List<Segment> segments, long lastIndex) {
+        this.afterIndex = afterIndex;
         this.lastIndex = lastIndex;
         this.snapshot = snapshot;
         this.reader = new JournalReader(segments);
@@ -42,8 +48,7 @@ public final class Replay implements AutoCloseable {
         }
         JournalRecord record = reader.next();
         if (record != null) {
-            atGap = record.type() == JournalRecord.Type.GAP
-                    && record.index() > (snapshot == null ? 0 : snapshot.id().index());
+            atGap = record.type() == JournalRecord.Type.GAP && record.index() > afterIndex;
         } else if (reader.end().condition() == Condition.DAMAGED
                 && !endsArchive(reader.end().segment())) {
             throw new DamagedFileException(reader.end().detail());

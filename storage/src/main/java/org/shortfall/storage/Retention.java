@@ -56,6 +56,15 @@ final class Retention {
         }
     }
 
+    void keepOnlyNewest() {
+        while (snapshots.size() > 1) {
+            delete(snapshots.getFirst());
+        }
+        if (!snapshots.isEmpty()) {
+            var _ = dropSegmentsBefore(snapshots.getFirst());
+        }
+    }
+
     /** Keeps the oldest, where the journal starts, and each received one, as nothing else leads to its state. */
     private void thinSnapshots() {
         long keptAtBytes = journalBytesAfter(snapshots.getFirst());

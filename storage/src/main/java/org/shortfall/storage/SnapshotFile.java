@@ -2,6 +2,7 @@ package org.shortfall.storage;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,10 +10,15 @@ import java.util.regex.Pattern;
  * Names one snapshot's file.
  *
  * @param received whether it came from a peer, so that the journal before it does not lead up to it
+ * @param label see {@link Snapshots#labelOf}
  */
-record SnapshotFile(Disk disk, SnapshotId id, boolean received) {
-    private static final Pattern NAME =
-            Pattern.compile("snapshot-([0-9]{1,18})-term-([1-8]?[0-9]{1,18})-position-([0-9]{1,18})(-received)?");
+record SnapshotFile(Disk disk, SnapshotId id, boolean received, String label) {
+    private static final Pattern NAME = Pattern.compile(
+            "snapshot-([0-9]{1,18})-term-([1-8]?[0-9]{1,18})-position-([0-9]{1,18})(-received)?(?:-sites-([a-z0-9_]+))?");
+
+    SnapshotFile(Disk disk, SnapshotId id, boolean received) {
+        this(disk, id, received, "");
+    }
 
     /** Oldest first. */
     static List<SnapshotFile> list(Disk disk) {
@@ -25,7 +31,8 @@ record SnapshotFile(Disk disk, SnapshotId id, boolean received) {
                                 Long.parseLong(name.group(1)),
                                 Long.parseLong(name.group(2)),
                                 Long.parseLong(name.group(3))),
-                        name.group(4) != null))
+                        name.group(4) != null,
+                        Objects.requireNonNullElse(name.group(5), "")))
                 .sorted(Comparator.comparingLong(file -> file.id.index()))
                 .toList();
     }
@@ -36,7 +43,7 @@ record SnapshotFile(Disk disk, SnapshotId id, boolean received) {
 
     String name() {
         return "snapshot-" + id.index() + "-term-" + id.term() + "-position-" + id.position()
-                + (received ? "-received" : "");
+                + (received ? "-received" : "") + (label.isEmpty() ? "" : "-sites-" + label);
     }
 
     long size() {

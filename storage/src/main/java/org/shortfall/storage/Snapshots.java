@@ -17,7 +17,16 @@ public final class Snapshots {
 
     /** Starts a snapshot. Publish it only once the journal has synced its last entry. */
     public SnapshotWriter write(SnapshotId id) {
-        return new SnapshotWriter(new SnapshotFile(disk, id, false));
+        return write(id, "");
+    }
+
+    public SnapshotWriter write(SnapshotId id, String label) {
+        return new SnapshotWriter(new SnapshotFile(disk, id, false, label));
+    }
+
+    /** Which sites counted among nine voters, in the sequencer's form. It is part of the file's name, and is usually empty. */
+    public String labelOf(SnapshotId id) {
+        return find(id).label();
     }
 
     public SnapshotReader read(SnapshotId id) {
@@ -41,7 +50,11 @@ public final class Snapshots {
 
     /** Starts to take a peer's snapshot. Once it is published, call {@link Journal#markGap}. */
     public SnapshotReceiver receive(SnapshotId id) {
-        return new SnapshotReceiver(new SnapshotFile(disk, id, true));
+        return receive(id, "");
+    }
+
+    public SnapshotReceiver receive(SnapshotId id, String label) {
+        return new SnapshotReceiver(new SnapshotFile(disk, id, true, label));
     }
 
     private SnapshotFile find(SnapshotId id) {

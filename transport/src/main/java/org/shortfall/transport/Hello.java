@@ -31,7 +31,10 @@ record Hello(UUID cluster, int shard, int from, int to, int lane, long session, 
     /** Checks that this was meant for the given member. */
     void requireAddressedTo(UUID ownCluster, int ownShard, int member) throws ProtocolException {
         if (!cluster.equals(ownCluster)) {
-            throw new ProtocolException("the caller belongs to another cluster, " + cluster);
+            throw new ProtocolException(
+                    cluster.getMostSignificantBits() == ownCluster.getMostSignificantBits()
+                            ? "the two ends' cluster.toml files list different witnesses for shard " + ownShard
+                            : "the caller belongs to another cluster, " + cluster);
         }
         if (shard != ownShard || to != member) {
             throw new ProtocolException("the caller wants member %d of shard %d, but this is member %d of shard %d"

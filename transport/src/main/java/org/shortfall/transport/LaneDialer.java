@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterConfig;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.transport.bundle.Bundle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +31,8 @@ final class LaneDialer {
     private static final long WARNING_INTERVAL_NS = 60_000_000_000L;
 
     private final ClusterConfig config;
-    private final NodeConfig self;
-    private final NodeConfig peer;
+    private final VoterConfig self;
+    private final VoterConfig peer;
     private final Address address;
     private final Tls tls;
     private final PeerCertificates certificates;
@@ -49,8 +49,8 @@ final class LaneDialer {
 
     LaneDialer(
             ClusterConfig config,
-            NodeConfig self,
-            NodeConfig peer,
+            VoterConfig self,
+            VoterConfig peer,
             Tls tls,
             PeerCertificates certificates,
             NetworkLoop loop,
@@ -115,7 +115,7 @@ final class LaneDialer {
 
     private void greet(int lane, Channel channel) {
         Hello hello = new Hello(
-                config.id(),
+                config.peersId(self.shard()),
                 self.shard(),
                 config.memberNumber(self),
                 config.memberNumber(peer),

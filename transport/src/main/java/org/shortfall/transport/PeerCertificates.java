@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.DurableFiles;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,7 @@ final class PeerCertificates {
     private final Map<String, Instant> newest = new ConcurrentSkipListMap<>();
     private volatile CompletableFuture<?> saving = CompletableFuture.completedFuture(true);
 
-    PeerCertificates(ClusterFolder folder, NodeConfig self) {
+    PeerCertificates(ClusterFolder folder, VoterConfig self) {
         file = folder.path().resolve(self.name() + ".peer-certificates");
         try {
             for (String line : Files.readAllLines(file)) {

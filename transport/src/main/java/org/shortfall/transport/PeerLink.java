@@ -3,7 +3,7 @@ package org.shortfall.transport;
 import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import java.util.concurrent.ThreadLocalRandom;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.Timing;
 import org.shortfall.transport.bundle.Outgoing;
 import org.shortfall.transport.bundle.Shape;
@@ -37,7 +37,7 @@ final class PeerLink implements SocketBundle.Owner {
 
     private final Choke choke = new Choke();
     private final int member;
-    private final NodeConfig peer;
+    private final VoterConfig peer;
     private final NetworkLoop loop;
     private final PeerMesh.Listener listener;
     private final Shape urgentShape;
@@ -54,7 +54,7 @@ final class PeerLink implements SocketBundle.Owner {
     private boolean hasCarried;
 
     /** A link that can't lose packets gets one lane for each bundle. */
-    PeerLink(int member, NodeConfig peer, boolean lossless, NetworkLoop loop, PeerMesh.Listener listener) {
+    PeerLink(int member, VoterConfig peer, boolean lossless, NetworkLoop loop, PeerMesh.Listener listener) {
         this.member = member;
         this.peer = peer;
         this.loop = loop;

@@ -11,13 +11,13 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.transport.bundle.Outgoing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's links to the other two members of its shard, which are named by member number. Call it only on its loop,
+ * A node's links to the other voters of its shard, which are named by member number. Call it only on its loop,
  * but for {@link #start} and {@link #close}. The listener runs there too, and never inside a send.
  */
 public final class PeerMesh implements AutoCloseable {
@@ -42,7 +42,7 @@ public final class PeerMesh implements AutoCloseable {
     }
 
     private final ClusterConfig config;
-    private final NodeConfig self;
+    private final VoterConfig self;
     private final NetworkLoop loop;
     private final Tls accepting;
     private final PeerCertificates certificates;
@@ -52,14 +52,14 @@ public final class PeerMesh implements AutoCloseable {
     private final Channel port;
     private final Future<?> ticker;
 
-    private PeerMesh(ClusterFolder folder, NodeConfig self, NetworkLoop loop, Listener listener, boolean lossless) {
+    private PeerMesh(ClusterFolder folder, VoterConfig self, NetworkLoop loop, Listener listener, boolean lossless) {
         this.config = folder.config();
         this.self = self;
         this.loop = loop;
         accepting = Tls.forPeerPort(folder, self);
         certificates = new PeerCertificates(folder, self);
         Tls dialing = Tls.forDialingPeer(folder, self);
-        for (NodeConfig peer : config.members(self.shard())) {
+        for (VoterConfig peer : config.voters(self.shard())) {
             int member = config.memberNumber(peer);
             if (!peer.equals(self)) {
                 links.put(member, new PeerLink(member, peer, lossless, loop, listener));
@@ -74,12 +74,12 @@ public final class PeerMesh implements AutoCloseable {
     }
 
     /** Binds the peer port and starts dialing. Don't call this on the loop; the listener may run before it returns. */
-    public static PeerMesh start(ClusterFolder folder, NodeConfig self, NetworkLoop loop, Listener listener) {
+    public static PeerMesh start(ClusterFolder folder, VoterConfig self, NetworkLoop loop, Listener listener) {
         return start(folder, self, loop, listener, self.peerAddress().isLoopback());
     }
 
     static PeerMesh start(
-            ClusterFolder folder, NodeConfig self, NetworkLoop loop, Listener listener, boolean lossless) {
+            ClusterFolder folder, VoterConfig self, NetworkLoop loop, Listener listener, boolean lossless) {
         return new PeerMesh(folder, self, loop, listener, lossless);
     }
 
@@ -147,11 +147,11 @@ public final class PeerMesh implements AutoCloseable {
 
     private void admit(Channel channel, Hello hello) throws ProtocolException {
         int selfNumber = config.memberNumber(self);
-        hello.requireAddressedTo(config.id(), self.shard(), selfNumber);
+        hello.requireAddressedTo(config.peersId(self.shard()), self.shard(), selfNumber);
         if (hello.from() < 0 || hello.from() >= selfNumber || hello.session() == 0) {
             throw new ProtocolException("this is the peer port of " + self.name() + ", and the caller is not its peer");
         }
-        NodeConfig claimed = config.members(self.shard()).get(hello.from());
+        VoterConfig claimed = config.voters(self.shard()).get(hello.from());
         if (!accepting.vouchesFor(channel, claimed, certificates)) {
             throw new ProtocolException(
                     "the caller's certificate is not that of " + claimed.name() + ", or has been replaced");

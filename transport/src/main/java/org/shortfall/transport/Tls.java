@@ -31,7 +31,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 
 /** One end's TLS, which trusts only the cluster's own authority. In a cluster without TLS it does nothing. */
@@ -65,7 +65,7 @@ public final class Tls {
     }
 
     /** For the HTTP and FIX gateways of a cluster that uses TLS. It also admits TLS 1.2, for older clients. */
-    public static SslContext forGateway(ClusterFolder folder, NodeConfig node) {
+    public static SslContext forGateway(ClusterFolder folder, VoterConfig node) {
         return build(server(folder, node).protocols(TLS_13, "TLSv1.2"));
     }
 
@@ -93,7 +93,7 @@ public final class Tls {
     }
 
     /** When the first of the node's certificate and its authority's expires. Without TLS that is {@link Instant#MAX}. */
-    public static Instant expiry(ClusterFolder folder, NodeConfig node) {
+    public static Instant expiry(ClusterFolder folder, VoterConfig node) {
         if (!folder.config().tls()) {
             return Instant.MAX;
         }
@@ -106,15 +106,15 @@ public final class Tls {
         return ((JdkSslContext) build(builder.sslProvider(SslProvider.JDK))).context();
     }
 
-    static Tls forClientPort(ClusterFolder folder, NodeConfig node) {
+    static Tls forClientPort(ClusterFolder folder, VoterConfig node) {
         return askingForCertificate(folder, node, ClientAuth.OPTIONAL);
     }
 
-    static Tls forPeerPort(ClusterFolder folder, NodeConfig node) {
+    static Tls forPeerPort(ClusterFolder folder, VoterConfig node) {
         return askingForCertificate(folder, node, ClientAuth.REQUIRE);
     }
 
-    private static Tls askingForCertificate(ClusterFolder folder, NodeConfig node, ClientAuth auth) {
+    private static Tls askingForCertificate(ClusterFolder folder, VoterConfig node, ClientAuth auth) {
         return folder.config().tls()
                 ? of(
                         folder,
@@ -128,7 +128,7 @@ public final class Tls {
         return folder.config().tls() ? of(folder, client(folder)) : NONE;
     }
 
-    static Tls forDialingPeer(ClusterFolder folder, NodeConfig node) {
+    static Tls forDialingPeer(ClusterFolder folder, VoterConfig node) {
         return folder.config().tls()
                 ? of(folder, client(folder).keyManager(key(folder, node), certificates(folder, node)))
                 : NONE;
@@ -140,7 +140,7 @@ public final class Tls {
         }
     }
 
-    void secureDialed(Channel channel, NodeConfig expected) {
+    void secureDialed(Channel channel, VoterConfig expected) {
         if (context != null) {
             channel.pipeline()
                     .addLast(
@@ -149,7 +149,7 @@ public final class Tls {
     }
 
     /** Whether the other end's certificate was issued to the node that it claims to be, and that node has shown no renewed one. */
-    boolean vouchesFor(Channel channel, NodeConfig claimed, PeerCertificates seen) {
+    boolean vouchesFor(Channel channel, VoterConfig claimed, PeerCertificates seen) {
         return context == null
                 || certificateOf(channel)
                         .filter(shown ->
@@ -180,12 +180,12 @@ public final class Tls {
         }
     }
 
-    private static SslContextBuilder server(ClusterFolder folder, NodeConfig node) {
+    private static SslContextBuilder server(ClusterFolder folder, VoterConfig node) {
         return SslContextBuilder.forServer(key(folder, node), certificates(folder, node));
     }
 
     /** Netty would read the file with Bouncy Castle, whose signed jars take a starting node half a second to load. */
-    private static PrivateKey key(ClusterFolder folder, NodeConfig node) {
+    private static PrivateKey key(ClusterFolder folder, VoterConfig node) {
         try {
             String pem = Files.readString(file(folder.privateKey(node)).toPath());
             byte[] encoded = Base64.getMimeDecoder().decode(pem.replaceAll("-----.*-----", ""));
@@ -195,7 +195,7 @@ public final class Tls {
         }
     }
 
-    private static List<X509Certificate> certificates(ClusterFolder folder, NodeConfig node) {
+    private static List<X509Certificate> certificates(ClusterFolder folder, VoterConfig node) {
         return List.of(certificate(folder.certificate(node)));
     }
 

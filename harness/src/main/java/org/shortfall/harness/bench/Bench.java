@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.floor.LocalFloor;
@@ -27,7 +26,7 @@ public record Bench(Workload workload, Schedule schedule, FillRoute route, Consu
 
     /** On a cluster of its own. With an outage, the leader's site is away for the middle third of the measured time. */
     public Results onLocalCluster(LocalCluster.Options options, @Nullable Outage outage) throws IOException {
-        progress.accept("Starting " + ClusterConfig.REPLICAS * options.shards() + " nodes");
+        progress.accept("Starting " + options.describeProcesses());
         try (LocalCluster cluster = LocalCluster.start(options, route.isFix() ? Gateways.FIX_SESSIONS : List.of());
                 LocalFloor floor = new LocalFloor(cluster.scratch().resolve("floor"), options.wan())) {
             return cluster.supervise(() -> run(cluster.folder(), floor.folder(), clock -> {

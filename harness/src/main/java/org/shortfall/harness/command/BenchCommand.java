@@ -59,7 +59,8 @@ final class BenchCommand extends Subcommand {
         @Option(
                 names = "--outage",
                 paramLabel = "HOW",
-                description = "kill or dark: lose the leader's site for the middle third of the run.")
+                description =
+                        "kill or dark: lose the leader's site for the middle third of the run. replica: kill its nodes, but not its witnesses.")
         @Nullable
         Outage outage;
     }

@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.commands.Subcommand;
@@ -121,7 +123,16 @@ final class CheckCommand extends Subcommand {
 
     private CheckReport onOwnCluster(Checker.Options options, OwnCluster own) throws IOException {
         LocalCluster.Options cluster = own.cluster(LocalCheck::snapshottingOften);
-        List<Fault> faults = own.faults.isEmpty() ? List.of(Fault.values()) : own.faults;
+        List<Fault> possible = Stream.of(Fault.values())
+                .filter(fault -> cluster.hasWitnesses() || !fault.needsWitnesses())
+                .toList();
+        List<Fault> faults = own.faults.isEmpty() ? possible : own.faults;
+        for (Fault fault : faults) {
+            if (!possible.contains(fault)) {
+                throw new InvalidInputException(
+                        "the fault " + fault.name().toLowerCase(Locale.ROOT) + " needs --witnesses");
+            }
+        }
         return new LocalCheck(options, new BookShape(own.scale, seed, false), faults, own.faults.size(), err()::println)
                 .run(cluster, own.logs);
     }

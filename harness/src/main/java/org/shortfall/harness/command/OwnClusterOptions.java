@@ -28,6 +28,9 @@ class OwnClusterOptions {
             description = "The first of 100 ports. Default: any that are free.")
     private @Nullable Integer basePort;
 
+    @Option(names = "--witnesses", description = "Add two witnesses at each site, so that each shard has nine voters.")
+    private boolean witnesses;
+
     /** {@code adapt} may change the command that starts the nodes. */
     LocalCluster.Options cluster(UnaryOperator<List<String>> adapt) {
         return new LocalCluster.Options(
@@ -36,6 +39,7 @@ class OwnClusterOptions {
                 shards,
                 true,
                 WanProfile.KESTREL,
-                Objects.requireNonNullElseGet(basePort, Topologies::freeBasePort));
+                Objects.requireNonNullElseGet(basePort, Topologies::freeBasePort),
+                witnesses);
     }
 }

@@ -62,6 +62,7 @@ final class NodeWatcher extends Actor {
 
     private NodeReading reading(long atNs, NodeStatus status) {
         Map<String, Long> farBytesSent = status.peers().stream()
+                .filter(peer -> !config.voter(peer.name()).site().equals(status.site()))
                 .filter(peer -> isFar(status.name()) || isFar(peer.name()))
                 .collect(Collectors.toMap(NodeStatus.Peer::name, NodeStatus.Peer::bytesSent));
         return new NodeReading(
@@ -80,6 +81,6 @@ final class NodeWatcher extends Actor {
     }
 
     private boolean isFar(String node) {
-        return !config.isPreferredLeader(config.node(node));
+        return !config.site(config.voter(node).site()).preferred();
     }
 }

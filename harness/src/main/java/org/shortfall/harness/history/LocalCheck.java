@@ -17,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.BookLoader;
 import org.shortfall.harness.bench.Running;
@@ -58,7 +57,7 @@ public record LocalCheck(
 
     /** Copies the nodes' logs to {@code logs}, if it is given. */
     public CheckReport run(LocalCluster.Options clusterOptions, @Nullable Path logs) throws IOException {
-        progress.accept("Starting " + ClusterConfig.REPLICAS * clusterOptions.shards() + " nodes");
+        progress.accept("Starting " + clusterOptions.describeProcesses());
         try (LocalCluster cluster =
                 LocalCluster.start(clusterOptions, route().isFix() ? Gateways.FIX_SESSIONS : List.of())) {
             try {
@@ -149,8 +148,8 @@ public record LocalCheck(
     }
 
     private static void copyLogs(LocalCluster cluster, Path to) throws IOException {
-        for (NodeProcess process : cluster.nodes()) {
-            String name = process.node().name() + ".log";
+        for (NodeProcess process : cluster.processes()) {
+            String name = process.voter().name() + ".log";
             Files.copy(cluster.folder().path().resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
         }
     }

@@ -13,10 +13,13 @@ import java.util.function.Supplier;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.WitnessReport;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
+import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.commands.Scratch;
 import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.wan.WanProxy;
@@ -43,26 +46,45 @@ public final class LocalCluster implements AutoCloseable {
      * @param parent where its folder is made
      */
     public record Options(
-            List<String> shortfallCommand, Path parent, int shards, boolean tls, WanProfile wan, int basePort) {
+            List<String> shortfallCommand,
+            Path parent,
+            int shards,
+            boolean tls,
+            WanProfile wan,
+            int basePort,
+            boolean hasWitnesses) {
+        /** With three members for each shard. */
+        public Options(
+                List<String> shortfallCommand, Path parent, int shards, boolean tls, WanProfile wan, int basePort) {
+            this(shortfallCommand, parent, shards, tls, wan, basePort, false);
+        }
+
         /** On ports that are free. */
         public Options(List<String> shortfallCommand, Path parent, int shards, boolean tls, WanProfile wan) {
             this(shortfallCommand, parent, shards, tls, wan, Topologies.freeBasePort());
+        }
+
+        /** Such as "3 nodes". */
+        public String describeProcesses() {
+            int nodes = ClusterConfig.REPLICAS * shards;
+            return nodes + " nodes" + (hasWitnesses ? " and " + WitnessConfig.PER_SITE * nodes + " witnesses" : "");
         }
     }
 
     private final Scratch scratch;
     private final WanProxy wan;
-    private final List<NodeProcess> nodes;
+    private final List<NodeProcess> processes;
     private boolean closed;
 
     private LocalCluster(Options options, List<FixSession> sessions) {
         ClusterConfig config = Topologies.local(options.shards(), options.basePort(), options.tls());
+        config = options.hasWitnesses() ? Topologies.withLocalWitnesses(config) : config;
         for (FixSession session : sessions) {
             config = config.withFixSession(session);
         }
         scratch = Scratch.in(options.parent());
         wan = WanProxy.start(Provisioner.create(scratch.path().resolve("cluster"), config), options.wan());
-        nodes = config.nodes().stream()
+        processes = config.voters().stream()
                 .map(node -> new NodeProcess(options.shortfallCommand(), folder(), node))
                 .toList();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "local-cluster-exit"));
@@ -83,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(Options options, List<FixSession> sessions) {
         LocalCluster cluster = new LocalCluster(options, sessions);
         try {
-            cluster.nodes.forEach(process -> Node.initialise(cluster.folder(), process.node()));
+            cluster.processes.forEach(process -> Node.initialise(cluster.folder(), process.voter()));
             cluster.startNodes(_ -> true);
             cluster.awaitServing();
             return cluster;
@@ -106,8 +128,16 @@ public final class LocalCluster implements AutoCloseable {
         return wan;
     }
 
+    /** Without the witnesses. */
     public List<NodeProcess> nodes() {
-        return nodes;
+        return processes.stream()
+                .filter(process -> process.voter() instanceof NodeConfig)
+                .toList();
+    }
+
+    /** The nodes, and then the witnesses. */
+    public List<NodeProcess> processes() {
+        return processes;
     }
 
     public ShortfallClient openClient(String site) {
@@ -115,15 +145,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void killSite(String site) {
-        nodes.stream().filter(process -> process.node().site().equals(site)).forEach(NodeProcess::kill);
+        processes.stream()
+                .filter(process -> process.voter().site().equals(site))
+                .forEach(NodeProcess::kill);
     }
 
     public void startSite(String site) {
         startNodes(node -> node.site().equals(site));
     }
 
-    private synchronized void startNodes(Predicate<NodeConfig> chosen) {
-        nodes.stream().filter(process -> !closed && chosen.test(process.node())).forEach(NodeProcess::start);
+    private synchronized void startNodes(Predicate<VoterConfig> chosen) {
+        processes.stream()
+                .filter(process -> !closed && chosen.test(process.voter()))
+                .forEach(NodeProcess::start);
     }
 
     /** The site whose node leads the first shard, by the latest term that any node knows. */
@@ -142,7 +176,10 @@ public final class LocalCluster implements AutoCloseable {
     public void awaitServing() {
         var _ = awaitStatus(
                 "every node to serve",
-                reports -> Optional.of(reports).filter(all -> all.stream().allMatch(LocalCluster::serves)));
+                reports -> Optional.of(reports)
+                        .filter(all -> all.stream().allMatch(LocalCluster::serves)
+                                && WitnessReport.from(folder().config(), all).stream()
+                                        .allMatch(WitnessReport::isVoting)));
     }
 
     private static boolean serves(NodeReport report) {
@@ -171,9 +208,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Fails with the log of a node that has ended by itself. */
     public void requireNoCrash() {
-        nodes.stream().flatMap(process -> process.crash().stream()).findFirst().ifPresent(crash -> {
-            throw new IllegalStateException(crash);
-        });
+        processes.stream()
+                .flatMap(process -> process.crash().stream())
+                .findFirst()
+                .ifPresent(crash -> {
+                    throw new IllegalStateException(crash);
+                });
     }
 
     /** Runs a job that would wait long for a node that has crashed, and fails as soon as one does. */
@@ -199,7 +239,7 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized void close() {
         if (!closed) {
             closed = true;
-            nodes.forEach(NodeProcess::kill);
+            processes.forEach(NodeProcess::kill);
             wan.close();
             scratch.close();
         }

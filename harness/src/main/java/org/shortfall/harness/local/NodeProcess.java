@@ -11,17 +11,18 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 
 /** One node as an operating-system process, which can be killed and started again. Its output goes to a log file. */
 public final class NodeProcess {
     private static final int LOG_LINES_SHOWN = 15;
 
-    private final NodeConfig node;
+    private final VoterConfig node;
     private final ProcessBuilder builder;
     private final Path log;
     private @Nullable Process process;
 
-    NodeProcess(List<String> shortfallCommand, ClusterFolder folder, NodeConfig node) {
+    NodeProcess(List<String> shortfallCommand, ClusterFolder folder, VoterConfig node) {
         this.node = node;
         log = folder.path().resolve(node.name() + ".log");
         List<String> command = new ArrayList<>(shortfallCommand);
@@ -33,8 +34,13 @@ public final class NodeProcess {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     }
 
-    public NodeConfig node() {
+    public VoterConfig voter() {
         return node;
+    }
+
+    /** For a process that is not a witness. */
+    public NodeConfig node() {
+        return (NodeConfig) node;
     }
 
     /** Does nothing if it is running. */

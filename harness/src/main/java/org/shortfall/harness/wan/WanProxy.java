@@ -15,6 +15,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
 import org.shortfall.cluster.Site;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.transport.NetworkLoop;
 import org.shortfall.transport.Sockets;
@@ -52,7 +53,7 @@ public final class WanProxy implements AutoCloseable {
         }
         List<Route> routes = new ArrayList<>();
         for (Site from : config.sites()) {
-            config.nodes().stream()
+            config.voters().stream()
                     .filter(node -> !node.site().equals(from.name()))
                     .forEach(node -> routes.add(route(from.name(), node)));
         }
@@ -123,7 +124,7 @@ public final class WanProxy implements AutoCloseable {
         return direction;
     }
 
-    private Route route(String fromSite, NodeConfig node) {
+    private Route route(String fromSite, VoterConfig node) {
         Direction out = direction(fromSite, node.site());
         Direction back = direction(node.site(), fromSite);
         NetworkLoop loop = loops.get(node.shard() - 1);
@@ -131,7 +132,7 @@ public final class WanProxy implements AutoCloseable {
                 fromSite,
                 node.name(),
                 relay(node.peerAddress(), out, back, loop),
-                relay(node.clientAddress(), out, back, loop));
+                node instanceof NodeConfig replica ? relay(replica.clientAddress(), out, back, loop) : null);
     }
 
     private Address relay(Address target, Direction out, Direction back, NetworkLoop loop) {

@@ -3,6 +3,7 @@ package org.shortfall.protocol.service;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Added;
 import org.shortfall.model.FeedStatus;
 
 /**
@@ -33,9 +34,15 @@ public record NodeStatus(
         Map<String, Long> gauges,
         String version) {
     /**
-     * Another replica of the shard.
+     * Another voter of the shard.
      *
      * @param lagEntries how far it is behind, as the leader sees it; zero elsewhere
+     * @param witnessCounts whether it is a witness that is in touch and verified, and whose disk works and has room
      */
-    public record Peer(String name, long silentMs, long lagEntries, long bytesSent) {}
+    public record Peer(
+            String name,
+            long silentMs,
+            long lagEntries,
+            long bytesSent,
+            @Added boolean witnessCounts) {}
 }

@@ -36,7 +36,7 @@ public final class JournalWriter {
         this.onDurable = onDurable;
     }
 
-    void append(long number, byte[] record, long entryIndex) {
+    public void append(long number, byte[] record, long entryIndex) {
         enqueue(new Append(number, record, entryIndex));
     }
 
@@ -46,7 +46,7 @@ public final class JournalWriter {
     }
 
     /** Runs {@code then} on the disk's executor once every earlier write is durable. */
-    void whenDurable(Runnable then) {
+    public void whenDurable(Runnable then) {
         enqueue(new Barrier(then));
     }
 

@@ -2,7 +2,9 @@ package org.shortfall.replica.files;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.shortfall.consensus.DiskState;
+import org.shortfall.consensus.Settings;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.consensus.StartState;
 import org.shortfall.storage.DataFolder;
@@ -12,12 +14,39 @@ import org.shortfall.storage.Origin;
 import org.shortfall.storage.Recovery;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.Snapshots;
+import org.shortfall.storage.StorageException;
 
-/** What a replica finds in its data folder when it starts. */
+/** What a replica or a witness finds in its data folder when it starts. */
 public record Recovered(Snapshot snapshot, StartState log, DiskState disk, Journal journal) {
     public static Recovered from(DataFolder folder, Executor background, Consumer<String> events) {
+        return from(folder, background, events, StartState::new);
+    }
+
+    public static Recovered ofWitness(
+            DataFolder folder, Settings settings, Executor background, Consumer<String> events) {
+        return from(folder, background, events, start -> new StartState(start, settings));
+    }
+
+    /** Three voters take two for a majority, and nine need witnesses that began with this journal. So a folder must not change sides unseen. */
+    public void requireSuits(Settings settings) {
+        String problem = null;
+        if (!settings.hasWitnesses() && log.isOfNineVoters()) {
+            problem =
+                    "This node's data folder belongs to a shard of nine voters, but cluster.toml lists no witnesses. Give it the cluster's current cluster.toml";
+        } else if (settings.hasWitnesses() && log.isOfThreeVoters() && disk == DiskState.INTACT && !log.isDamaged()) {
+            problem = "cluster.toml lists witnesses, but this node's journal has not been copied to its site's two."
+                    + " Run 'shortfall seed-witnesses' for this node. If the folder is an old copy from before that, empty it";
+        }
+        if (problem != null) {
+            journal.close();
+            throw new StorageException(problem);
+        }
+    }
+
+    private static Recovered from(
+            DataFolder folder, Executor background, Consumer<String> events, Function<Snapshot, StartState> startAt) {
         Snapshot snapshot = newestIntactSnapshot(folder.snapshots(), events);
-        StartState log = new StartState(snapshot);
+        StartState log = startAt.apply(snapshot);
         boolean[] hasState = {false};
         Recovery recovery = folder.recoverJournal(snapshot.index(), background, record -> {
             hasState[0] |= record.type() == JournalRecord.Type.STATE;

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Entry;
+import org.shortfall.consensus.SiteMode;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.SnapshotSink;
@@ -38,6 +39,7 @@ public final class SnapshotTaker {
     private final Listener listener;
     private long appliedIndex;
     private long appliedTerm;
+    private SiteMode appliedMode = SiteMode.INITIAL;
     private boolean busy;
 
     /** The last entry was a checkpoint, and its snapshot has not begun. */
@@ -102,6 +104,7 @@ public final class SnapshotTaker {
         checkpoints.restartAt(snapshot.index());
         atCheckpoint = false;
         appliedIndex = snapshot.index();
+        appliedMode = snapshot.mode();
         latest = snapshot;
         previousSnapshotBytes = snapshot.sizeBytes();
         sinceBegun.set(new Growth());
@@ -130,6 +133,7 @@ public final class SnapshotTaker {
     public void onApplied(Entry entry, long inputBytes, Ledger ledger) {
         appliedIndex = entry.index();
         appliedTerm = entry.term();
+        appliedMode = Objects.requireNonNullElse(entry.newMode(), appliedMode);
         sinceBegun.add(entry.payload().length, inputBytes);
         sinceDurable.add(entry.payload().length, inputBytes);
         atCheckpoint = checkpoints.onApplied(entry);
@@ -222,6 +226,7 @@ public final class SnapshotTaker {
     private final class FileSink implements SnapshotSink {
         private final long index;
         private final long term;
+        private final String label = appliedMode.label();
         private @Nullable SnapshotWriter file;
 
         FileSink(long index, long term) {
@@ -237,7 +242,7 @@ public final class SnapshotTaker {
                             .mapToLong(SnapshotId::position)
                             .min()
                             .orElse(0));
-            stages.snapshots().execute(() -> file = folder.snapshots().write(id(tag)));
+            stages.snapshots().execute(() -> file = folder.snapshots().write(id(tag), label));
         }
 
         @Override

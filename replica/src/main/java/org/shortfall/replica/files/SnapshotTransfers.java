@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.ChunkRead;
+import org.shortfall.consensus.SiteMode;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.DataFolder;
@@ -36,7 +37,8 @@ public final class SnapshotTransfers {
 
     static Snapshot describe(Snapshots snapshots, SnapshotId id) {
         try (SnapshotSource file = snapshots.send(id)) {
-            return new Snapshot(id.index(), id.term(), id.position(), file.size());
+            return new Snapshot(
+                    id.index(), id.term(), id.position(), file.size(), SiteMode.ofLabel(snapshots.labelOf(id)));
         }
     }
 
@@ -88,7 +90,7 @@ public final class SnapshotTransfers {
             if (incoming != null) {
                 incoming.close();
             }
-            incoming = folder.snapshots().receive(id(snapshot));
+            incoming = folder.snapshots().receive(id(snapshot), snapshot.mode().label());
         }
         Objects.requireNonNull(incoming).write(ByteBuffer.wrap(chunk));
     }

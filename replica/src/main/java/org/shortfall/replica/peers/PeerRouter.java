@@ -14,7 +14,7 @@ import org.shortfall.replica.room.Heap;
 /**
  * The environment as the rest of a replica sees it: a message for a peer whose direct link is broken goes by way of the
  * third member, whatever it is about. To the layers above, a change of route is a link that lost some messages, which
- * they cope with already. Confined to the sequencer's thread.
+ * they cope with already. Witnesses are only ever reached directly. Confined to the sequencer's thread.
  */
 public final class PeerRouter implements Environment {
 
@@ -79,7 +79,7 @@ public final class PeerRouter implements Environment {
     @Override
     public boolean send(int member, List<byte[]> parts, boolean urgent) {
         Peer peer = peer(member);
-        if (!peer.detoured) {
+        if (Settings.isWitness(member) || !peer.detoured) {
             return direct.send(member, parts, urgent);
         }
         return direct.send(
@@ -88,6 +88,10 @@ public final class PeerRouter implements Environment {
 
     /** A message from the direct link to this member. */
     public void onMessage(int member, byte[] message) {
+        if (Settings.isWitness(member)) {
+            listener.onMessage(member, message);
+            return;
+        }
         Peer peer = peer(member);
         switch (Topic.of(message)) {
             case BEACON -> onBeacon(peer, Beacon.decode(Topic.content(message)));
@@ -103,7 +107,7 @@ public final class PeerRouter implements Environment {
 
     /** The direct link to this member broke, with whatever was on it. */
     public void onLinkBroken(int member) {
-        hasUnreportedLoss = true;
+        hasUnreportedLoss |= !Settings.isWitness(member);
         forEachReachedThrough(member, listener::onMessagesLost);
     }
 
@@ -113,6 +117,9 @@ public final class PeerRouter implements Environment {
     }
 
     private void forEachReachedThrough(int member, IntConsumer action) {
+        if (Settings.isWitness(member)) {
+            action.accept(member);
+        }
         for (Peer peer : peers) {
             if ((peer.detoured ? third(peer) : peer).member == member) {
                 action.accept(peer.member);

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.consensus.Settings;
 import org.shortfall.consensus.Status;
 import org.shortfall.ledger.Counts;
 import org.shortfall.ledger.Ledger;
@@ -174,6 +175,11 @@ public final class StatusReport {
         gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
         gauges.put("rules_version", ledger == null ? 0L : ledger.version().number());
         gauges.put("paired", core.paired() ? 1L : 0L);
+        gauges.put(
+                "witnesses_not_voting",
+                core.peers().stream()
+                        .filter(peer -> Settings.isWitness(peer.id()) && !peer.counts())
+                        .count());
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         gauges.put("admission_window_bytes", intake.windowBytes());
         gauges.put(
@@ -244,6 +250,7 @@ public final class StatusReport {
                 settings.members().get(peer.id()),
                 peer.silentNs() < 0 ? -1 : TimeUnit.NANOSECONDS.toMillis(peer.silentNs()),
                 core.role() == Status.Role.LEADER ? core.lastIndex() - peer.durableIndex() : 0,
-                environment.bytesSent(peer.id()));
+                environment.bytesSent(peer.id()),
+                Settings.isWitness(peer.id()) && peer.counts());
     }
 }

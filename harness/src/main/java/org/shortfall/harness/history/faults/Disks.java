@@ -11,27 +11,27 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterFolder;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 
 /** Damages the data folders of nodes that are not running. */
 record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
     private static final int MOST_TORN_BYTES = 16_384;
 
-    void empty(NodeConfig node) throws IOException {
+    void empty(VoterConfig node) throws IOException {
         deleteFiles(folder.dataFolder(node));
     }
 
     /** The node may be paused, as for a snapshot of its volume. */
-    void backUp(NodeConfig node) throws IOException {
+    void backUp(VoterConfig node) throws IOException {
         replaceFiles(folder.dataFolder(node), Files.createDirectories(backups.resolve(node.name())));
     }
 
-    void restore(NodeConfig node) throws IOException {
+    void restore(VoterConfig node) throws IOException {
         replaceFiles(backups.resolve(node.name()), folder.dataFolder(node));
     }
 
     /** Overwrites the end of what was written last with zeros or noise, whether or not it had been synced. */
-    void tearTail(NodeConfig node) throws IOException {
+    void tearTail(VoterConfig node) throws IOException {
         damageNewest(node, "journal-\\d+", (bytes, written) -> {
             byte[] torn = new byte[random.nextInt(1, Math.min(written, MOST_TORN_BYTES) + 1)];
             if (random.nextBoolean()) {
@@ -41,21 +41,21 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
         });
     }
 
-    void flipJournalBit(NodeConfig node) throws IOException {
+    void flipJournalBit(VoterConfig node) throws IOException {
         damageNewest(node, "journal-\\d+", this::flipBit);
     }
 
-    void flipSnapshotBit(NodeConfig node) throws IOException {
+    void flipSnapshotBit(VoterConfig node) throws IOException {
         damageNewest(node, "snapshot-[^.]+", this::flipBit);
     }
 
-    void flipIndexBit(NodeConfig node) throws IOException {
+    void flipIndexBit(VoterConfig node) throws IOException {
         List<Path> files = new ArrayList<>(indexFiles(node));
         Collections.shuffle(files, random);
         damageFirstWritten(files, this::flipBit);
     }
 
-    void loseIndexFiles(NodeConfig node) throws IOException {
+    void loseIndexFiles(VoterConfig node) throws IOException {
         for (Path file : indexFiles(node)) {
             if (random.nextBoolean()) {
                 Files.delete(file);
@@ -72,7 +72,7 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
         bytes[at] = (byte) (bytes[at] ^ (1 << random.nextInt(Byte.SIZE)));
     }
 
-    private void damageNewest(NodeConfig node, String names, BiConsumer<byte[], Integer> damage) throws IOException {
+    private void damageNewest(VoterConfig node, String names, BiConsumer<byte[], Integer> damage) throws IOException {
         List<Path> newestFirst = files(folder.dataFolder(node), 1).stream()
                 .filter(file -> file.getFileName().toString().matches(names))
                 .sorted(Comparator.comparingLong((Path file) -> file.toFile().lastModified())
@@ -114,7 +114,7 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
         }
     }
 
-    private List<Path> indexFiles(NodeConfig node) throws IOException {
+    private List<Path> indexFiles(VoterConfig node) throws IOException {
         return files(folder.dataFolder(node).resolve("fill-index"), 1);
     }
 

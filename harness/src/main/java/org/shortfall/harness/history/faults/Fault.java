@@ -32,5 +32,17 @@ public enum Fault {
     INDEX_BIT,
     /** Some of the fill index's files are gone. */
     INDEX_LOST,
-    ROLLING_RESTART
+    ROLLING_RESTART,
+    /** With witnesses: any four voters of a shard are killed at once, and the nodes that are left must go on serving. */
+    FOUR_VOTERS,
+    /** With witnesses: a site goes dark, and at once a voter at another loses its disk. The shard must serve before and after that voter is back. */
+    LOSS_IN_THE_DARK,
+    /** With witnesses: all three voters at a site return with old, empty or damaged disks. */
+    SITE_DISKS,
+    /** With witnesses: the same, once another site has been dark for long enough to be left out. */
+    SITE_DISKS_IN_THE_DARK;
+
+    public boolean needsWitnesses() {
+        return compareTo(FOUR_VOTERS) >= 0;
+    }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.consensus.Settings;
 import org.shortfall.harness.history.clients.Scene;
 import org.shortfall.harness.history.judge.Isolation;
@@ -60,7 +60,7 @@ public final class Nemesis {
         List<String> sites = sitesInOrderOfPeril();
         String site = sites.getFirst();
         NodeProcess victim = anyNodeAt(site);
-        NodeConfig node = victim.node();
+        VoterConfig node = victim.voter();
         switch (fault) {
             case KILL -> whileDown(victim, this::waitAWhile);
             case PAUSE -> whilePaused(victim, this::waitAWhile);
@@ -82,6 +82,16 @@ public final class Nemesis {
             case INDEX_BIT -> whileDown(victim, () -> disks.flipIndexBit(node));
             case INDEX_LOST -> whileDown(victim, () -> disks.loseIndexFiles(node));
             case ROLLING_RESTART -> sites.forEach(this::restartGracefully);
+            case FOUR_VOTERS -> killFour(victim);
+            case LOSS_IN_THE_DARK -> whileDark(site, () -> loseAVoter(sites.subList(1, sites.size())));
+            case SITE_DISKS -> spoilDisks(votersBeside(victim));
+            case SITE_DISKS_IN_THE_DARK ->
+                whileDark(sites.get(1), () -> {
+                    scene.sleep(Settings.PAIR_AFTER_NS + SECOND);
+                    spoilDisks(votersBeside(victim));
+                    var _ = watch.awaitServing(
+                            List.of(site, sites.get(2)), "site " + site + " lost its disks while a site is dark");
+                });
         }
         return site;
     }
@@ -124,8 +134,8 @@ public final class Nemesis {
     }
 
     private void restartAll() {
-        cluster.nodes().parallelStream().forEach(NodeProcess::kill);
-        cluster.nodes().forEach(NodeProcess::start);
+        cluster.processes().parallelStream().forEach(NodeProcess::kill);
+        cluster.processes().forEach(NodeProcess::start);
     }
 
     private void cutOneWay(String site, List<String> others) {
@@ -154,31 +164,98 @@ public final class Nemesis {
     }
 
     private void restoreOldBackup(NodeProcess victim) throws IOException {
-        whilePaused(victim, () -> disks.backUp(victim.node()));
+        whilePaused(victim, () -> disks.backUp(victim.voter()));
         waitAWhile();
-        whileDown(victim, () -> disks.restore(victim.node()));
+        whileDown(victim, () -> disks.restore(victim.voter()));
     }
 
-    private void restoreOldBackupInTheDark(NodeProcess victim, String witness, String absent) throws IOException {
+    private void restoreOldBackupInTheDark(NodeProcess victim, String current, String absent) throws IOException {
         wan.darken(absent);
-        whilePaused(victim, () -> disks.backUp(victim.node()));
+        List<NodeProcess> voters = votersBeside(victim);
+        backUp(voters);
         scene.sleep(2 * SECOND);
-        victim.kill();
-        disks.restore(victim.node());
-        whileDark(witness, () -> {
-            wan.heal(absent, victim.node().site());
+        voters.forEach(NodeProcess::kill);
+        for (NodeProcess voter : voters) {
+            disks.restore(voter.voter());
+        }
+        whileDark(current, () -> {
+            wan.heal(absent, victim.voter().site());
+            voters.stream().filter(voter -> !voter.equals(victim)).forEach(NodeProcess::start);
             restartAndWait(victim);
         });
         wan.healAll();
     }
 
+    private void backUp(List<NodeProcess> voters) throws IOException {
+        for (NodeProcess voter : voters) {
+            whilePaused(voter, () -> disks.backUp(voter.voter()));
+        }
+    }
+
+    private void spoilDisks(List<NodeProcess> voters) throws IOException {
+        backUp(voters);
+        waitAWhile();
+        voters.forEach(NodeProcess::kill);
+        for (NodeProcess voter : voters) {
+            switch (random.nextInt(5)) {
+                case 0 -> disks.empty(voter.voter());
+                case 1 -> disks.tearTail(voter.voter());
+                case 2 -> disks.flipJournalBit(voter.voter());
+                default -> disks.restore(voter.voter());
+            }
+        }
+        voters.forEach(NodeProcess::start);
+    }
+
+    private void killFour(NodeProcess spared) {
+        List<NodeProcess> others = new ArrayList<>(votersOfShard(spared));
+        others.remove(spared);
+        Collections.shuffle(others, random);
+        List<NodeProcess> victims = others.subList(0, 4);
+        victims.parallelStream().forEach(NodeProcess::kill);
+        awaitServingWithout(victims, scene.sites());
+        victims.forEach(NodeProcess::start);
+    }
+
+    private void loseAVoter(List<String> survivors) throws IOException {
+        NodeProcess node = anyNodeAt(survivors.getFirst());
+        NodeProcess victim = random.nextInt(3) > 0 ? node : votersBeside(node).getLast();
+        whileDown(victim, () -> {
+            disks.empty(victim.voter());
+            awaitServingWithout(List.of(victim), survivors);
+        });
+        var _ = watch.awaitServing(survivors, victim.voter().name() + " was replaced while a site is dark");
+    }
+
+    private void awaitServingWithout(List<NodeProcess> down, List<String> sites) {
+        waitAWhile();
+        List<String> withNodes = sites.stream()
+                .filter(site -> Collections.disjoint(nodesAt(site), down))
+                .toList();
+        var _ = watch.awaitServing(
+                withNodes, down.stream().map(voter -> voter.voter().name()).toList() + " were killed");
+    }
+
+    private List<NodeProcess> votersOfShard(NodeProcess node) {
+        return cluster.processes().stream()
+                .filter(voter -> voter.voter().shard() == node.voter().shard())
+                .toList();
+    }
+
+    /** The node, and then its witnesses. */
+    private List<NodeProcess> votersBeside(NodeProcess node) {
+        return votersOfShard(node).stream()
+                .filter(voter -> voter.voter().site().equals(node.voter().site()))
+                .toList();
+    }
+
     private void darkenAfterRebuild(NodeProcess victim, List<String> sites) throws IOException {
-        whileDown(victim, () -> disks.empty(victim.node()));
+        whileDown(victim, () -> disks.empty(victim.voter()));
         cluster.awaitServing();
         scene.sleep(random.nextLong(600 * MS));
         List<String> survivors = List.of(sites.getFirst(), sites.getLast());
         whileDark(sites.get(1), () -> {
-            var _ = watch.awaitServing(survivors, victim.node().name() + " rebuilt and another site went dark");
+            var _ = watch.awaitServing(survivors, victim.voter().name() + " rebuilt and another site went dark");
         });
     }
 
@@ -186,7 +263,7 @@ public final class Nemesis {
         scene.sleep(Settings.PAIR_AFTER_NS + SECOND);
         for (int restarts = random.nextInt(1, 4); restarts > 0; restarts--) {
             NodeProcess victim = anyNodeAt(survivors.get(random.nextInt(survivors.size())));
-            NodeConfig node = victim.node();
+            VoterConfig node = victim.voter();
             switch (random.nextInt(5)) {
                 case 0 -> whileDown(victim, () -> {});
                 case 1 -> whileDown(victim, () -> disks.empty(node));
@@ -204,7 +281,7 @@ public final class Nemesis {
     private void restartAndWait(NodeProcess victim) {
         victim.kill();
         victim.start();
-        try (ShortfallClient client = cluster.openClient(victim.node().site())) {
+        try (ShortfallClient client = cluster.openClient(victim.voter().site())) {
             while (!client.queryNode(victim.node().name(), new Query.Status())
                     .handle((_, failure) -> failure == null)
                     .join()) {
@@ -216,7 +293,9 @@ public final class Nemesis {
     }
 
     private void restartGracefully(String site) {
-        List<NodeProcess> nodes = nodesAt(site);
+        List<NodeProcess> nodes = nodesAt(site).stream()
+                .flatMap(node -> votersBeside(node).stream())
+                .toList();
         for (NodeProcess node : nodes) {
             ProcessHandle.of(pidOf(node)).ifPresent(process -> {
                 process.destroy();
@@ -239,7 +318,7 @@ public final class Nemesis {
 
     private List<NodeProcess> nodesAt(String site) {
         return cluster.nodes().stream()
-                .filter(process -> process.node().site().equals(site))
+                .filter(process -> process.voter().site().equals(site))
                 .toList();
     }
 
@@ -253,7 +332,7 @@ public final class Nemesis {
         Process kill = new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pidOf(node)).start();
         if (kill.onExit().join().exitValue() != 0) {
             throw new IOException(
-                    "can't send " + name + " to node " + node.node().name());
+                    "can't send " + name + " to node " + node.voter().name());
         }
     }
 }

@@ -1,0 +1,138 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.node.Node;
+import org.shortfall.provision.Topologies;
+
+/** The manual's steps for nine voters, on real processes. */
+@Timeout(600)
+@Tag("network")
+class WitnessesIT {
+    private static final int ACCOUNTS = 20;
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void aClusterOfThreeConvertsWithWhatOnlyTwoSitesHadSaved() throws Exception {
+        try (UpCluster cluster = new UpCluster(scratch, 1)) {
+            ClusterFolder ofThree = ClusterFolder.open(cluster.path);
+            for (NodeConfig node : ofThree.config().nodes()) {
+                Files.writeString(
+                        ofThree.jvmOptions(node), "-Dshortfall.snapshotEveryBytes=8000\n", StandardOpenOption.APPEND);
+            }
+            cluster.up();
+            openBook(cluster);
+            cluster.kill("c1");
+            for (int round = 0; round < 12; round++) {
+                trade(cluster, round);
+            }
+            List<String> saved = cluster.exported("a");
+            assertThat(cluster.run("add-witnesses").err()).contains("in use");
+            assertThat(cluster.data("c1-w1")).doesNotExist();
+            cluster.close();
+            ClusterFolder edited = new ClusterFolder(cluster.path, Topologies.withLocalWitnesses(ofThree.config()));
+            assertThatThrownBy(() -> Node.start(edited, "a1")).hasMessageContaining("seed-witnesses");
+
+            cluster.output("add-witnesses");
+
+            assertThat(cluster.data("a1-w1")).isDirectoryContaining("glob:**/snapshot-*");
+            assertThatThrownBy(() -> Node.start(ofThree, "a1")).hasMessageContaining("lists no witnesses");
+            cluster.output("seed-witnesses", "b1");
+            lose(cluster, "a1", "a1-w1", "a1-w2");
+            cluster.up();
+            for (String site : UpCluster.SITES) {
+                assertThat(cluster.exported(site)).isEqualTo(saved);
+            }
+            trade(cluster, 11);
+            assertThat(cluster.exported("c")).as("repeats count once").isEqualTo(saved);
+
+            for (String voter : List.of("a1", "a1-w1", "a1-w2", "b1")) {
+                cluster.kill(voter);
+            }
+            trade(cluster, 12);
+            assertThat(cluster.exported("c")).isNotEqualTo(saved);
+            Shell.await(
+                    "a dead witness to show",
+                    () -> cluster.output("status"),
+                    status -> status.matches("(?s).*a1-w2 +a +1 +down.*b1-w1 +b +1 +witness[- ]+voting.*"));
+            assertThat(cluster.run("seed-witnesses", "b1").exitCode()).isNotZero();
+            assertThat(cluster.run("seed-witnesses", "a1").err()).contains("has already run with its witnesses");
+        }
+    }
+
+    @Test
+    void aClusterOfNineGrowsAndIsRecoveredFromItsLastSite() throws Exception {
+        Path path = scratch.resolve("nine");
+        Shell.output("init", path, "--local", "--witnesses", "--base-port", Topologies.freeBasePort());
+        try (UpCluster cluster = new UpCluster(scratch, path, 1)) {
+            cluster.up();
+            assertThat(cluster.run("up").err()).contains("running already");
+            openBook(cluster);
+            trade(cluster, 0);
+            List<String> saved = cluster.exported("c");
+
+            String[] lost = {"a1", "a1-w1", "a1-w2", "b1", "b1-w1", "b1-w2"};
+            for (String voter : lost) {
+                cluster.kill(voter);
+            }
+            lose(cluster, lost);
+            cluster.startUp();
+            Shell.await(
+                    "all nine to run",
+                    () -> cluster.output("status"),
+                    status -> status.matches("(?s).*\\nb1 [^\\n]*an operator: fewer than five.*")
+                            && !status.contains("down"));
+            cluster.output("attest", "b1", "--reason", "sites a and b are lost");
+            cluster.awaitUp();
+            assertThat(cluster.exported("a")).isEqualTo(saved);
+            assertThat(cluster.output("get", "A0", "--json")).contains("recovered");
+            cluster.output("dismiss", "--gap", "recovery", "--reason", "nothing was lost");
+
+            cluster.output("reshard", "--shards", 2);
+            cluster.up();
+            assertThat(cluster.exported("b")).containsExactlyInAnyOrderElementsOf(saved);
+            assertThat(cluster.output("status")).containsPattern("c2-w2 +c +2 +witness[- ]+voting");
+        }
+    }
+
+    private static void openBook(UpCluster cluster) throws IOException {
+        cluster.load("instruments", "instrument,kind,price,feed\nACME,stock,10,manual");
+        cluster.load("accounts", rows("account,cash", account -> "A" + account + ",1000"));
+    }
+
+    private static void trade(UpCluster cluster, int round) throws IOException {
+        cluster.load(
+                "fills",
+                rows(
+                        "source,sequence,account,instrument,quantity,price",
+                        account -> "desk,%d,A%d,ACME,%d,9.9"
+                                .formatted(1 + round * ACCOUNTS + account, account, 1 + account)));
+    }
+
+    private static String rows(String header, IntFunction<String> row) {
+        return IntStream.range(0, ACCOUNTS).mapToObj(row).collect(Collectors.joining("\n", header + "\n", "\n"));
+    }
+
+    private void lose(UpCluster cluster, String... voters) throws IOException {
+        for (String voter : voters) {
+            Files.move(cluster.data(voter), scratch.resolve("lost-" + voter));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package org.shortfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.simulator.Timeline.MS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.shortfall.storage.SimulatedDisk;
+
+/** The failures that witnesses are for, and those in which nine voters must wait. */
+class NineVotersTest {
+    @Test
+    void withAMetroReplicaDeadTheMetroSitesStillCommitByThemselves() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.b);
+            it.a.kill();
+            it.run(1500);
+            it.network.isolate(it.c.site);
+            it.judge.startCounting();
+            it.run(1000);
+            assertThat(it.judge.acknowledgements).isGreaterThan(20);
+            assertThat(it.judge.longestGapNs).isLessThan(200 * MS);
+        });
+    }
+
+    @Test
+    void aDarkSiteAndAtOnceASurvivorsLossNeedNoOperator() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.c);
+            it.network.isolate(it.a.site);
+            it.b.kill();
+            it.expectAcknowledgements();
+            it.restart(it.b, it.b.disk::wipe);
+            it.simulation.await("the replacement", it.b::isServing);
+            it.clientsUse(it.b);
+            it.expectAcknowledgements();
+        });
+    }
+
+    @Test
+    void whatOnlyOneReplicaAppliedOutlivesItsDisk() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.c);
+            it.a.kill();
+            it.b.kill();
+            it.awaitSnapshots(it.c, 3);
+            it.c.kill();
+            it.simulation.witnesses.forEach(Machine::losePower);
+            it.restart(it.c, it.c.disk::wipe);
+        });
+    }
+
+    @Test
+    void aSiteWithThreeOldDisksElectsNobodyWithASiteThatLags() {
+        Scenario.playWithNine(it -> {
+            Map<Machine, SimulatedDisk> copies = new LinkedHashMap<>();
+            it.simulation.siteOf(it.b).forEach(voter -> copies.put(voter, voter.disk.copy()));
+            it.network.isolate(it.c.site);
+            it.run(300);
+            it.network.isolate(it.a.site);
+            copies.forEach((voter, copy) -> it.restart(voter, () -> voter.disk.restore(copy)));
+            it.network.heal(it.b.site, it.c.site);
+            it.expectNoAcknowledgements();
+        });
+    }
+
+    @Test
+    void aPairOutlastsItsSnapshotsAndEitherSitesDisks() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.a, it.b);
+            it.network.isolate(it.c.site);
+            it.run(1000);
+            it.awaitSnapshots(it.b, 3);
+            for (Machine replica : List.of(it.a, it.b, it.a)) {
+                it.simulation
+                        .siteOf(replica)
+                        .forEach(voter -> it.restart(voter, replica.equals(it.b) ? voter.disk::wipe : () -> {}));
+                it.simulation.await("the site's return", replica::isServing);
+                it.simulation.await("its witnesses", () -> witnessesOut(it, replica) == 2);
+                it.expectAcknowledgements();
+            }
+        });
+    }
+
+    @Test
+    void twoDeadWitnessesAndAFailedSiteStopTheShardUntilOneIsBack() {
+        Scenario.playWithNine(it -> {
+            Machine witness = it.simulation.siteOf(it.a).getLast();
+            witness.pauseFor(2500 * MS);
+            it.simulation.siteOf(it.c).getLast().kill();
+            it.run(500);
+            assertThat(witnessesOut(it, it.a)).isEqualTo(2);
+            it.network.isolate(it.b.site);
+            it.expectNoAcknowledgements();
+            it.expectAcknowledgements();
+        });
+    }
+
+    @Test
+    void aReplicaServesAlthoughBothItsWitnessesAreDown() {
+        Scenario.playWithNine(it -> {
+            it.simulation.siteOf(it.c).stream().skip(1).forEach(Machine::kill);
+            it.run(2000);
+            assertThat(it.c.isServing()).isTrue();
+        });
+    }
+
+    @Test
+    void aWitnessKeepsLittleOfTheJournal() {
+        Scenario.playWithNine(it -> {
+            it.awaitSnapshots(it.a, 4);
+            for (Machine witness : it.simulation.witnesses) {
+                it.simulation.await("its first segment to go", () -> !witness.disk.exists("journal-000000000001"));
+            }
+        });
+    }
+
+    @Test
+    void aWitnessWithAFullDiskStopsVotingUntilItHasRoom() {
+        Scenario.playWithNine(it -> {
+            Machine witness = it.simulation.witnesses.getFirst();
+            witness.disk.setCapacityBytes(witness.disk.usedBytes() + (64 << 20));
+            it.simulation.await("the witness to step aside", () -> witnessesOut(it, it.a) == 1);
+            it.expectAcknowledgements();
+            witness.disk.setCapacityBytes(Long.MAX_VALUE);
+            it.simulation.await("its return", () -> witnessesOut(it, it.a) == 0);
+        });
+    }
+
+    private static long witnessesOut(Scenario it, Machine replica) {
+        return it.simulation.status(replica).gauges().get("witnesses_not_voting");
+    }
+}
