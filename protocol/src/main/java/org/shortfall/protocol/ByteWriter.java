@@ -63,6 +63,16 @@ public final class ByteWriter {
     /** Seven bits to a byte. Any long is allowed, but a negative one takes ten bytes. */
     public ByteWriter varint(long value) {
         reserve(MAX_VARINT_BYTES);
+        if (value >>> 56 == 0) {
+            // A loop's length would be mispredicted, so the groups of seven bits are spread over one word.
+            long groups = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+            groups = (groups & 0x00003FFF00003FFFL) | (groups & 0x0FFFC0000FFFC000L) << 2;
+            groups = (groups & 0x007F007F007F007FL) | (groups & 0x3F803F803F803F80L) << 1;
+            int continuedBits = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
+            Packing.LONG.set(bytes, size, groups | (0x8080808080808080L & ~(-1L << continuedBits)));
+            size += continuedBits / Byte.SIZE + 1;
+            return this;
+        }
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             bytes[size++] = (byte) (rest | 0x80);

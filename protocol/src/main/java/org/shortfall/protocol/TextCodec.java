@@ -121,13 +121,10 @@ final class TextCodec {
     /** Bytes that are not UTF-8 would give two identities one spelling. */
     private static void requireText(Texts texts, int maxLength) {
         byte[] bytes = texts.array();
-        int signs = 0;
-        for (int at = 0, end = texts.start(texts.size()); at < end; at++) {
-            signs |= bytes[at];
-        }
+        boolean isAscii = isAscii(bytes, texts.start(texts.size()));
         for (int row = 0; row < texts.size(); row++) {
             int length = texts.length(row);
-            if (signs < 0) {
+            if (!isAscii) {
                 String text = texts.get(row);
                 byte[] again = text.getBytes(UTF_8);
                 if (!Arrays.equals(again, 0, again.length, bytes, texts.start(row), texts.start(row + 1))) {
@@ -137,6 +134,18 @@ final class TextCodec {
             }
             Limits.whole("the length of an id", length, 0, maxLength);
         }
+    }
+
+    private static boolean isAscii(byte[] bytes, int end) {
+        long all = 0;
+        int at = 0;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            all |= (long) Packing.LONG.get(bytes, at);
+        }
+        for (; at < end; at++) {
+            all |= bytes[at];
+        }
+        return (all & 0x8080808080808080L) == 0;
     }
 
     private void makeRoom(int rows, int middleBytes) {

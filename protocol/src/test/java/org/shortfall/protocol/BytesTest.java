@@ -61,6 +61,17 @@ class BytesTest {
         }
     }
 
+    @Test
+    void aVarintOfAnyWidthTakesAsFewBytesAsItCan() {
+        for (int bits = 1; bits <= Long.SIZE; bits++) {
+            for (long value : new long[] {1L << (bits - 1), -1L >>> -bits, 0x9E3779B97F4A7C15L >>> -bits}) {
+                byte[] bytes = new ByteWriter(0).varint(value).toArray();
+                assertThat(bytes).hasSize(Math.ceilDiv(bits, 7));
+                assertThat(new ByteReader(bytes).varint()).isEqualTo(value);
+            }
+        }
+    }
+
     private static Object[] scalars(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         return new Object[] {in.varint(), in.signed(), in.i32(), in.i64(), in.string()};

@@ -22,7 +22,6 @@ public record KeyHash(long secret0, long secret1) {
 
     static final int BITS_BELOW_GROUP = SPARE_BITS + 10;
 
-    private static final int FINAL_ROUNDS = 4;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The hash of the largest run in these folders, so that their runs stay usable, or else a new one. */
@@ -58,12 +57,12 @@ public record KeyHash(long secret0, long secret1) {
         long v2 = secret0 ^ 0x6C7967656E657261L;
         long v3 = secret1 ^ 0x7465646279746573L;
         int words = (to - from) / Long.BYTES + 1;
-        // The step after the last word is the finalization.
-        for (int step = 0; step <= words; step++) {
-            long word = step == words ? 0 : wordAt(bytes, from + step * Long.BYTES, to, to - from);
+        // The two steps after the last word are the four rounds of the finalization.
+        for (int step = 0; step < words + 2; step++) {
+            long word = step >= words ? 0 : wordAt(bytes, from + step * Long.BYTES, to, to - from);
             v3 ^= word;
             v2 ^= step == words ? 0xFF : 0;
-            for (int round = step == words ? FINAL_ROUNDS : 2; round > 0; round--) {
+            for (int round = 0; round < 2; round++) {
                 v0 += v1;
                 v2 += v3;
                 v1 = Long.rotateLeft(v1, 13) ^ v0;
@@ -85,6 +84,9 @@ public record KeyHash(long secret0, long secret1) {
             return (long) WORD.get(bytes, at);
         }
         long word = (long) length << (Long.SIZE - Byte.SIZE);
+        if (bytes.length - at >= Long.BYTES) {
+            return word | ((long) WORD.get(bytes, at) & ~(-1L << ((to - at) * Byte.SIZE)));
+        }
         for (int next = at; next < to; next++) {
             word |= Byte.toUnsignedLong(bytes[next]) << ((next - at) * Byte.SIZE);
         }

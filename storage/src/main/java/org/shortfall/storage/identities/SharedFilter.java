@@ -19,6 +19,9 @@ final class SharedFilter {
 
     private static final int BITS_PER_KEY = 4;
 
+    /** The cache misses of this many keys overlap. */
+    private static final int ADDED_AT_ONCE = 256;
+
     /** The first segment whose keys it has. */
     final int from;
 
@@ -52,8 +55,15 @@ final class SharedFilter {
     /** A cover that was merged from those it has costs nothing. */
     private void add(Cover cover) {
         if (cover.from() >= from && cover.to() > to) {
-            for (RunCursor entries = new RunCursor(cover, segmentBytes); entries.next(); ) {
-                words[indexOf(entries.hash())] |= maskOf(entries.hash());
+            RunCursor entries = new RunCursor(cover, segmentBytes);
+            long[] hashes = new long[ADDED_AT_ONCE];
+            for (int count = hashes.length; count == hashes.length; ) {
+                for (count = 0; count < hashes.length && entries.next(); count++) {
+                    hashes[count] = entries.hash();
+                }
+                for (int i = 0; i < count; i++) {
+                    words[indexOf(hashes[i])] |= maskOf(hashes[i]);
+                }
             }
             to = cover.to();
         }
