@@ -85,8 +85,9 @@ final class NodeLink {
         return !everLost && !isOpen();
     }
 
+    /** A node in this very process can't have gone dark. It is only busy, and its gateway would add to that by moving away. */
     boolean isAnswering() {
-        return isOpen() && !health().isSilent();
+        return isOpen() && (connection() instanceof MemoryConnection || !health().isSilent());
     }
 
     boolean isWell() {
