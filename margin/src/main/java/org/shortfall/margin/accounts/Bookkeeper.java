@@ -69,7 +69,8 @@ public final class Bookkeeper {
     }
 
     public void addCash(int account, int currency, BigDecimal amount) {
-        accounts.toChange(account).cash(currency).add(amount);
+        passes.beforeAccountChanges(account);
+        accounts.withoutLatestFills(account).cash(currency).add(amount);
         listener.cashMoved(account, currency, amount);
     }
 

@@ -18,6 +18,7 @@ import org.shortfall.ledger.reports.ExecutionKeys;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.RecordsApplier;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Charge;
 import org.shortfall.model.Decimals;
@@ -128,8 +129,7 @@ final class RowDetails {
             if (rows.hasEveryId(row)
                     && columns.details().hasCharges(row)
                     && instruments.isListed(rows.instruments[row])) {
-                sum += accountOf(row).length()
-                        + instruments.given(rows.instruments[row]).currency().length();
+                sum += accountOf(row).length() + currencyOf(row).length();
             }
         }
         fetched = sum;
@@ -286,9 +286,7 @@ final class RowDetails {
         List<Charge> charges = new ArrayList<>(2);
         for (int charge = details.firstCharge(row); charge < details.firstCharge(row + 1); charge++) {
             FillDetails.ChargeType type = details.type(charge);
-            String currency = type.currency().isEmpty()
-                    ? instruments.given(rows.instruments[row]).currency()
-                    : type.currency();
+            String currency = type.currency().isEmpty() ? currencyOf(row) : type.currency();
             if (details.amount(charge) == 0 || type.kind().equals(Charge.TOTAL) || !isCurrency(currency)) {
                 return false;
             }
@@ -351,6 +349,13 @@ final class RowDetails {
                         out.array(),
                         0,
                         out.size());
+    }
+
+    private String currencyOf(int row) {
+        int currency = instruments.get(rows.instruments[row]).terms().currency();
+        return currency == Terms.USD
+                ? Instrument.BASE_CURRENCY
+                : tables.instruments().name(currency);
     }
 
     private String sourceOf(int row) {

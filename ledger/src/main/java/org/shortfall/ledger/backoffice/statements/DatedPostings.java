@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -125,12 +124,9 @@ public final class DatedPostings implements Section {
     }
 
     private final Sections state;
-    private final Queue<Posting> latest = new ArrayDeque<>();
+    private final PostingQueue latest = new PostingQueue();
 
-    /** What {@code latest} has of each account, oldest first. It is not stored, as it follows from that. */
-    private final Map<Integer, Deque<Posting>> byAccount = new HashMap<>();
-
-    /** The latest few of {@code byAccount} that may pay a dividend. The others are in {@code oldPayments}. */
+    /** Each account's last few in {@code latest} that may pay a dividend. The others are in {@code oldPayments}. */
     private final Map<Integer, Deque<Posting>> paymentsByAccount = new HashMap<>();
 
     public final OldPayments oldPayments = new OldPayments();
@@ -210,11 +206,10 @@ public final class DatedPostings implements Section {
         if (latest.size() > KEPT) {
             // Cap the time at the present, or a posting misdated in the future would make every later comparison replay
             // the files.
-            Posting oldest = latest.remove();
+            Posting oldest = latest.removeFirst();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            dropFirst(byAccount, oldest.account());
-            if (isRecentPayment(oldest)) {
-                dropFirst(paymentsByAccount, oldest.account());
+            if (paymentOf(oldest).isPresent() && isRecentPayment(oldest)) {
+                dropFirstPayment(oldest.account());
                 summarize(oldest);
             }
         }
@@ -223,7 +218,6 @@ public final class DatedPostings implements Section {
     /** Returns the payment that this one has pushed out of its account's latest. */
     private Optional<Posting> keep(Posting posting) {
         latest.add(posting);
-        byAccount.computeIfAbsent(posting.account(), _ -> new ArrayDeque<>(1)).add(posting);
         if (paymentOf(posting).isEmpty()) {
             return Optional.empty();
         }
@@ -232,8 +226,8 @@ public final class DatedPostings implements Section {
         return payments.size() > MOST_PAYMENTS ? Optional.of(payments.removeFirst()) : Optional.empty();
     }
 
-    private static void dropFirst(Map<Integer, Deque<Posting>> index, int account) {
-        index.computeIfPresent(account, (_, all) -> {
+    private void dropFirstPayment(int account) {
+        paymentsByAccount.computeIfPresent(account, (_, all) -> {
             all.removeFirst();
             return all.isEmpty() ? null : all;
         });
@@ -262,7 +256,7 @@ public final class DatedPostings implements Section {
 
     /** The account's postings that are kept, newest first. */
     public Stream<Posting> of(int account) {
-        return newestFirst(byAccount.get(account));
+        return latest.newestFirst(account);
     }
 
     /** They stand for all the account's cash that may pay a dividend, however old. */
@@ -315,8 +309,6 @@ public final class DatedPostings implements Section {
                 posting -> posting instanceof Amended amended && instruments.get(amended.trade.instrument);
         latestNs = latest.stream().filter(concerned).mapToLong(Posting::timeNs).reduce(latestNs, Math::max);
         latest.removeIf(concerned);
-        byAccount.values().forEach(all -> all.removeIf(concerned));
-        byAccount.values().removeIf(Deque::isEmpty);
         return latestNs;
     }
 
