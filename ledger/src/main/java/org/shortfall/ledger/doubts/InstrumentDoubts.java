@@ -1,5 +1,7 @@
 package org.shortfall.ledger.doubts;
 
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,9 +24,12 @@ public final class InstrumentDoubts implements Section {
     /** A doubt, with the position of the input that first raised it. */
     public record Open(int instrument, Reason reason, long position) {}
 
+    private static final int MOST_SLOTS_PER_INSTRUMENT = 256;
+
     private record Entry(Open doubt, StoredReason stored) {}
 
-    private final Map<Integer, List<Entry>> open = new TreeMap<>();
+    /** Every instrument is here from its definition until its feed first names it, so this may hold millions for a while. */
+    private final Int2ObjectHashMap<List<Entry>> open = new Int2ObjectHashMap<>();
     /** The same by cause. Every epoch asks about thousands of options after a crash. */
     private final Map<Reason.Cause, BitSet> byCause = new EnumMap<>(Reason.Cause.class);
 
@@ -60,7 +65,7 @@ public final class InstrumentDoubts implements Section {
     }
 
     public List<Open> all() {
-        return open.values().stream().flatMap(List::stream).map(Entry::doubt).toList();
+        return entries().map(Entry::doubt).toList();
     }
 
     public List<Reason> of(int instrument) {
@@ -74,7 +79,7 @@ public final class InstrumentDoubts implements Section {
     public Map<Integer, List<Reason>> frozen() {
         if (frozen == null) {
             Map<Integer, List<Reason>> copy = new HashMap<>();
-            open.keySet().forEach(instrument -> copy.put(instrument, of(instrument)));
+            instruments().forEach(instrument -> copy.put(instrument, of(instrument)));
             frozen = copy;
         }
         return frozen;
@@ -138,6 +143,17 @@ public final class InstrumentDoubts implements Section {
         return instrument >= 0 && withCause(cause).get(instrument);
     }
 
+    /** In ascending order. */
+    private IntStream instruments() {
+        BitSet doubted = new BitSet();
+        byCause.values().forEach(doubted::or);
+        return doubted.stream();
+    }
+
+    private Stream<Entry> entries() {
+        return instruments().mapToObj(instrument -> open.getOrDefault(instrument, List.of())).flatMap(List::stream);
+    }
+
     private BitSet withCause(Reason.Cause cause) {
         return byCause.computeIfAbsent(cause, _ -> new BitSet());
     }
@@ -162,6 +178,9 @@ public final class InstrumentDoubts implements Section {
         List<Entry> sorted = doubts.sorted(Comparator.comparing(Entry::stored)).toList();
         if (sorted.isEmpty()) {
             open.remove(instrument);
+            if (open.size() < open.capacity() / MOST_SLOTS_PER_INSTRUMENT) {
+                open.compact();
+            }
         } else {
             open.put(instrument, sorted);
         }
@@ -172,7 +191,7 @@ public final class InstrumentDoubts implements Section {
     @Override
     public Items freeze() {
         return Items.of(
-                open.values().stream().flatMap(List::stream).toList(),
+                entries().toList(),
                 (entry, out) ->
                         entry.stored.writeTo(out.varint(entry.doubt.instrument)).varint(entry.doubt.position));
     }
