@@ -22,6 +22,9 @@ public final class Running {
     /** Time to open connections and prepare the streams. */
     private static final long LEAD_MS = 1_500;
 
+    /** A process that drives every site usually shares its host with the nodes, so it makes this much of the ticks before the run. */
+    private static final int SECONDS_MADE_AHEAD = 60;
+
     private final RunClock clock;
     private final List<Traffic> traffic;
 
@@ -31,11 +34,11 @@ public final class Running {
             Run run,
             RunClock clock,
             List<TrafficShare> parts,
+            TickSupply ticks,
             @Nullable ClusterFolder floor) {
 
         this.clock = clock;
         new RunLog(folder).note(run);
-        TickSupply ticks = new TickSupply(workload, run.schedule(), parts.size());
         traffic = parts.stream()
                 .map(part -> new Traffic(new Stage(folder, workload, run, part, clock), ticks, floor))
                 .toList();
@@ -51,18 +54,21 @@ public final class Running {
         List<TrafficShare> parts = folder.config().sites().stream()
                 .map(site -> new TrafficShare(site.name(), 1, 1))
                 .toList();
+        TickSupply ticks = new TickSupply(workload, schedule, _ -> true, parts.size(), SECONDS_MADE_AHEAD);
+        ticks.awaitReady();
         long offsetNs = RunClock.offsetToSlowestNodeNs(folder, parts.getFirst().site());
         DaySetUp.prepare(folder, workload, schedule, Long.MAX_VALUE, parts.getFirst(), offsetNs);
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / 1_000_000
                 + LEAD_MS
                 + workload.instruments().count() / 1_000;
         Run run = new Run(workload.shape(), schedule, startMs, route);
-        return new Running(folder, workload, run, new RunClock(startMs, offsetNs), parts, floor);
+        return new Running(folder, workload, run, new RunClock(startMs, offsetNs), parts, ticks, floor);
     }
 
     /** One part, at a start that the other load processes have been given too. Refuses a start that has passed. */
     public static Running onePart(
             ClusterFolder folder, Workload workload, Run run, TrafficShare part, @Nullable ClusterFolder floor) {
+        TickSupply ticks = new TickSupply(workload, run.schedule(), part::takes, 1, 0);
         long offsetNs = RunClock.offsetToSlowestNodeNs(folder, part.site());
         RunClock clock = new RunClock(run.startMs(), offsetNs);
         if (clock.nowNs() > 0) {
@@ -70,7 +76,7 @@ public final class Running {
                     + " ms ago when this load process was ready; choose a later one");
         }
         DaySetUp.prepare(folder, workload, run.schedule(), run.startMs(), part, offsetNs);
-        return new Running(folder, workload, run, clock, List.of(part), floor);
+        return new Running(folder, workload, run, clock, List.of(part), ticks, floor);
     }
 
     public RunClock clock() {

@@ -1,14 +1,13 @@
 package org.shortfall.harness.drive;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.workload.FeedFaults;
+import org.shortfall.harness.workload.Load;
 import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.PricedTicks;
@@ -23,13 +22,18 @@ final class Ticker extends Actor {
     /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
     private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 
-    private record LateTick(int instrument, long timeNs, long cents, long dueNs) {}
+    /**
+     * From this rate on a site has so many tickers that waking them costs more than their work, so each wakes only twice for each of its
+     * publishers' flushes. A tick's wait still runs from its scheduled time.
+     */
+    private static final long MANY_TICKS_PER_S = 5_000_000;
 
     private final ShortfallClient client;
     private final BooleanSupplier desksAreDone;
     private final WorkloadInstruments instruments;
     private final PatchyDay patchy;
     private final boolean isAtMetroSite;
+    private final long paceNs;
     private final List<Feed> feeds;
 
     Ticker(
@@ -44,6 +48,9 @@ final class Ticker extends Actor {
         instruments = stage.workload().instruments();
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isAtMetroSite = stage.isAtMetroSite();
+        paceNs = stage.highest(Load::ticksPerS) < MANY_TICKS_PER_S
+                ? Stage.PACE_NS
+                : Math.max(Stage.PACE_NS, FeedPublisher.DEFAULT_FLUSH_INTERVAL.toNanos() / 2);
         feeds = feedIndexes.stream()
                 .map(index -> new Feed(index, interfaces, supply.take(index)))
                 .toList();
@@ -65,7 +72,7 @@ final class Ticker extends Actor {
     private long publishWhile(long fromNs, LongPredicate goesOn) {
         long doneNs = fromNs;
         while (true) {
-            stage.clock().sleepUntil(doneNs + Stage.PACE_NS);
+            stage.clock().sleepUntil(doneNs + paceNs);
             long upToNs = Math.min(stage.clock().nowNs(), doneNs + LONGEST_STRIDE_NS);
             if (!goesOn.test(upToNs)) {
                 return upToNs;
@@ -81,7 +88,7 @@ final class Ticker extends Actor {
         private final PricedTicks ticks;
         private final TickBatch batch;
         private final FeedFaults faults;
-        private final PriorityQueue<LateTick> late = new PriorityQueue<>(Comparator.comparingLong(LateTick::dueNs));
+        private final DelayedTicks late = new DelayedTicks();
         private final long delayNs;
         private boolean more;
 
@@ -107,12 +114,11 @@ final class Ticker extends Actor {
                     batch.add(ticks.instrument(), ticks.timeNs(), ticks.priceCents());
                     count++;
                 } else if (lateNs != FeedFaults.LOST) {
-                    late.add(new LateTick(
+                    late.add(new DelayedTicks.Tick(
                             ticks.instrument(), ticks.timeNs(), ticks.priceCents(), ticks.timeNs() + lateNs));
                 }
             }
-            for (; !late.isEmpty() && late.element().dueNs() <= sourceNs; count++) {
-                LateTick tick = late.remove();
+            for (DelayedTicks.Tick tick; (tick = late.pollDueBy(sourceNs)) != null; count++) {
                 batch.add(tick.instrument(), tick.timeNs(), tick.cents());
             }
             batch.publish();

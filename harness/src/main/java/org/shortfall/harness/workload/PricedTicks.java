@@ -6,64 +6,63 @@ import java.util.stream.Stream;
 
 /**
  * A cursor over a {@link TickStream} and its prices, which are made ahead on other threads. Drawing and pricing a tick of the wide book
- * takes about 150 ns, so the sites that one process drives share that work, and each reads the result at its own pace.
+ * takes over 100 ns, so the sites that one process drives share that work, and each reads the result at its own pace.
  */
 public final class PricedTicks {
-    private static final int CHUNK = 4_096;
-    private static final int CHUNKS_AHEAD = 64;
+    private static final int LEAST_CHUNKS_AHEAD = 32;
 
-    /** As many as stay in the cache between being fetched and being priced. */
-    private static final int FETCHED_AT_ONCE = 256;
-
-    /** Chunks link only forward, so one is garbage once the slowest cursor has left it. */
-    private static final class Chunk {
-        final CompletableFuture<Chunk> next = new CompletableFuture<>();
-        final int[] instruments = new int[CHUNK];
-        final long[] timesNs = new long[CHUNK];
-        final long[] cents = new long[CHUNK];
-        int count;
-    }
+    /** Links point only forward, so a chunk is garbage once the slowest cursor has left it. */
+    private record Link(CompletableFuture<TickChunk> chunk, CompletableFuture<Link> next) {}
 
     private final Producer producer;
-    private Chunk current;
+    private Link link;
+    private TickChunk chunk;
     private long chunksRead;
-    private int row = CHUNK - 1;
+    private int row = -1;
+    private long timeNs;
 
-    private PricedTicks(Producer producer, Chunk start) {
+    private PricedTicks(Producer producer, Link first) {
         this.producer = producer;
-        current = start;
+        link = first;
+        chunk = first.chunk.join();
     }
 
-    /** Returns cursors over the same ticks. Each may be used by a different thread. */
-    public static List<PricedTicks> cursors(Workload workload, Schedule schedule, int feed, int count) {
-        Chunk start = new Chunk();
-        Producer producer = new Producer(workload, schedule, feed, start);
-        producer.orderUpTo(CHUNKS_AHEAD);
-        return Stream.generate(() -> new PricedTicks(producer, start))
-                .limit(count)
-                .toList();
+    /** Gives cursors over the same ticks, once about so many have been drawn ahead. Each may be used by a different thread. */
+    public static CompletableFuture<List<PricedTicks>> cursors(
+            Workload workload, Schedule schedule, int feed, long ticksAhead, int count) {
+        Producer producer = new Producer(workload, schedule, feed, ticksAhead);
+        Link first = producer.last;
+        return producer.orderAheadOf(0)
+                .thenApply(_ -> Stream.generate(() -> new PricedTicks(producer, first))
+                        .limit(count)
+                        .toList());
     }
 
     /** Moves to the next tick, if there is one. */
     public boolean next() {
-        if (++row == CHUNK) {
-            producer.orderUpTo(++chunksRead + CHUNKS_AHEAD);
-            current = current.next.join();
-            row = 0;
+        if (row == TickChunk.CAPACITY - 1) {
+            var _ = producer.orderAheadOf(++chunksRead);
+            link = link.next.join();
+            chunk = link.chunk.join();
+            row = -1;
         }
-        return row < current.count;
+        if (row + 1 == chunk.size()) {
+            return false;
+        }
+        timeNs += chunk.stepNs(++row);
+        return true;
     }
 
     public long timeNs() {
-        return current.timesNs[row];
+        return timeNs;
     }
 
     public int instrument() {
-        return current.instruments[row];
+        return chunk.instrument(row);
     }
 
     public long priceCents() {
-        return current.cents[row];
+        return chunk.cents(row);
     }
 
     /** A probe's ticks are what breaches are timed from, so they are never late or lost. */
@@ -76,48 +75,32 @@ public final class PricedTicks {
         private final TickStream ticks;
         private final PricePaths prices;
         private final int firstProbe;
-        private CompletableFuture<Chunk> lastDrawn;
-        private long chunksOrdered;
+        private final long chunksAhead;
+        private CompletableFuture<TickChunk> lastDrawn;
+        private Link last;
+        private long chunksOrdered = 1;
 
-        Producer(Workload workload, Schedule schedule, int feed, Chunk start) {
+        Producer(Workload workload, Schedule schedule, int feed, long ticksAhead) {
             ticks = workload.ticks(schedule, feed);
             prices = workload.prices(schedule);
             firstProbe = workload.probes().instrument(0);
-            lastDrawn = CompletableFuture.completedFuture(start);
+            chunksAhead = Math.max(LEAST_CHUNKS_AHEAD, ticksAhead / TickChunk.CAPACITY);
+            lastDrawn = CompletableFuture.completedFuture(new TickChunk(ticks));
+            last = linkToLastDrawn();
         }
 
-        synchronized void orderUpTo(long chunks) {
-            for (; chunksOrdered < chunks; chunksOrdered++) {
-                CompletableFuture<Chunk> previous = lastDrawn;
-                lastDrawn = previous.thenApplyAsync(_ -> draw());
-                var _ = lastDrawn
-                        .thenApplyAsync(this::price)
-                        .handle((chunk, failure) -> failure == null
-                                ? previous.join().next.complete(chunk)
-                                : previous.join().next.completeExceptionally(failure));
+        synchronized CompletableFuture<?> orderAheadOf(long chunksRead) {
+            for (; chunksOrdered < chunksRead + chunksAhead; chunksOrdered++) {
+                lastDrawn = lastDrawn.thenApplyAsync(drawn -> drawn.size() == 0 ? drawn : new TickChunk(ticks));
+                Link next = linkToLastDrawn();
+                last.next.complete(next);
+                last = next;
             }
+            return lastDrawn;
         }
 
-        private Chunk draw() {
-            Chunk chunk = new Chunk();
-            int count = 0;
-            for (; count < CHUNK && ticks.next(); count++) {
-                chunk.instruments[count] = ticks.instrument();
-                chunk.timesNs[count] = ticks.timeNs();
-            }
-            chunk.count = count;
-            return chunk;
-        }
-
-        private Chunk price(Chunk chunk) {
-            for (int from = 0; from < chunk.count; from += FETCHED_AT_ONCE) {
-                int to = Math.min(chunk.count, from + FETCHED_AT_ONCE);
-                prices.fetch(chunk.instruments, from, to);
-                for (int at = from; at < to; at++) {
-                    chunk.cents[at] = prices.cents(chunk.instruments[at], chunk.timesNs[at]);
-                }
-            }
-            return chunk;
+        private Link linkToLastDrawn() {
+            return new Link(lastDrawn.thenApplyAsync(drawn -> drawn.price(prices)), new CompletableFuture<>());
         }
     }
 }

@@ -43,7 +43,7 @@ public record Schedule(long seed, Day day, boolean bursts, int warmUpS, int step
         return warmUpS + stepLengthS * steps.size() / 2;
     }
 
-    Load loadIn(int second) {
+    public Load loadIn(int second) {
         Load load = steps.get(Math.max(0, stepAt(second * NS_PER_S)));
         int climbS = warmUpS / 2;
         if (second < climbS) {

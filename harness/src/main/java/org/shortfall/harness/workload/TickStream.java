@@ -37,7 +37,7 @@ public final class TickStream {
         double[] weights =
                 Arrays.stream(instruments).mapToDouble(market::tickWeight).toArray();
         popularity = new Lottery(weights);
-        double share = Arrays.stream(weights).sum() / workload.totalTickWeight();
+        double share = workload.tickShareOf(feed);
         dice = schedule.dice("ticks").fork(feed);
         Bursts bursts =
                 new Bursts(schedule, TrafficShape.of(workload.shape(), schedule).burstsPerS());

@@ -1,5 +1,6 @@
 package org.shortfall.harness.workload;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** A book, and the traffic on it for any schedule. Immutable; each stream that it makes belongs to one thread. */
@@ -75,7 +76,12 @@ public final class Workload {
         return instrumentPopularity.draw(randomBits);
     }
 
-    double totalTickWeight() {
-        return totalTickWeight;
+    /** The feed's part of all ticks, apart from the probes'. */
+    public double tickShareOf(int feed) {
+        return Arrays.stream(instruments.instrumentsOn(feed))
+                        .filter(i -> !instruments.probes.holds(i) && !instruments.isSilent(i))
+                        .mapToDouble(instruments::tickWeight)
+                        .sum()
+                / totalTickWeight;
     }
 }

@@ -38,7 +38,7 @@ final class SiteFeed {
     SiteFeed(Workload workload, Schedule schedule, int feed, int site, TrafficShape.AtSite shares) {
         market = workload.instruments();
         name = WorkloadInstruments.feedName(feed);
-        ticks = PricedTicks.cursors(workload, schedule, feed, 1).getFirst();
+        ticks = PricedTicks.cursors(workload, schedule, feed, 0, 1).join().getFirst();
         faults = new FeedFaults(schedule.seed(), site, feed, shares);
         ids = market.instrumentsOn(feed);
         prices = Arrays.stream(ids)

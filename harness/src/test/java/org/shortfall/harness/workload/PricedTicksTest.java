@@ -10,12 +10,22 @@ class PricedTicksTest {
     void everyCursorGivesThePlainTicksHoweverFarItLags() {
         Workload workload = new Workload(new BookShape(0.01, 5302, false, true));
         Schedule schedule = new Schedule(5302, Day.CRASH, true, 0, 2, List.of(new Load(0, 300_000, 0)));
-        for (PricedTicks cursor : PricedTicks.cursors(workload, schedule, 0, 3)) {
-            assertSameTicks(workload.ticks(schedule, 0), cursor);
+        for (PricedTicks cursor :
+                PricedTicks.cursors(workload, schedule, 0, 0, 3).join()) {
+            assertSameTicks(workload.ticks(schedule, 0), cursor, 600_000);
         }
     }
 
-    private static void assertSameTicks(TickStream plain, PricedTicks ahead) {
+    @Test
+    void aSlowFeedKeepsItsLongPauses() {
+        Workload workload = new Workload(new BookShape(0.01, 5302, false, true));
+        Schedule schedule = new Schedule(5302, Day.PEAK, true, 0, 20, List.of(new Load(0, 1_000, 0)));
+        PricedTicks cursor =
+                PricedTicks.cursors(workload, schedule, 0, 1_000_000, 1).join().getFirst();
+        assertSameTicks(workload.ticks(schedule, 0), cursor, 20_000);
+    }
+
+    private static void assertSameTicks(TickStream plain, PricedTicks ahead, int atLeast) {
         int same = 0;
         while (plain.next()
                 && ahead.next()
@@ -24,7 +34,7 @@ class PricedTicksTest {
                 && ahead.priceCents() == plain.priceCents()) {
             same++;
         }
-        assertThat(same).isGreaterThanOrEqualTo(600_000);
+        assertThat(same).isGreaterThanOrEqualTo(atLeast);
         assertThat(plain.next()).isFalse();
         assertThat(ahead.next()).isFalse();
     }

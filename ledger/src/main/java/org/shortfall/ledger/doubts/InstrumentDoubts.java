@@ -1,7 +1,5 @@
 package org.shortfall.ledger.doubts;
 
-import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -9,8 +7,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.snapshot.Items;
@@ -151,7 +150,9 @@ public final class InstrumentDoubts implements Section {
     }
 
     private Stream<Entry> entries() {
-        return instruments().mapToObj(instrument -> open.getOrDefault(instrument, List.of())).flatMap(List::stream);
+        return instruments()
+                .mapToObj(instrument -> open.getOrDefault(instrument, List.of()))
+                .flatMap(List::stream);
     }
 
     private BitSet withCause(Reason.Cause cause) {
