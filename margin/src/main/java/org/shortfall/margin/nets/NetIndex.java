@@ -30,7 +30,7 @@ final class NetIndex {
         if (entries[at] == 0) {
             entries[at] = key;
             if (++size > entries.length / 3) {
-                grow();
+                resize(Math.multiplyExact(entries.length / 4, 6));
             }
         }
     }
@@ -60,9 +60,15 @@ final class NetIndex {
         return at;
     }
 
-    private void grow() {
+    void makeRoomFor(int nets) {
+        if (nets > entries.length / 3) {
+            resize(Math.multiplyExact(nets, 4));
+        }
+    }
+
+    private void resize(int length) {
         long[] old = entries;
-        entries = new long[Math.multiplyExact(old.length / 4, 6)];
+        entries = new long[length];
         for (int from = 0; from < old.length; from += 2) {
             if (old[from] != 0) {
                 int at = probe(old[from]);
