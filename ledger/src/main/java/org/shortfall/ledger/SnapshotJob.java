@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +31,22 @@ final class SnapshotJob {
 
     private static final int ITEM_COST_BYTES = 64;
 
+    /**
+     * Fills freeze the busiest accounts within moments, and those hold most of the lots. Encoded all together, their chunks would wait
+     * for the disk long enough for the collector to copy them.
+     */
+    static final int MOST_LOTS_IN_SLICE = 32 * 1024;
+
+    /** A rehearsal takes this many accounts, and as many items of each section. */
+    private static final int REHEARSED = 4096;
+
     private final Executor applyThread;
     private final SnapshotSink sink;
     private final Tag tag;
     private final FrozenSections sections;
     private final Queue<Chunk> ready = new ArrayDeque<>();
     private final Queue<Share> idle = new ArrayDeque<>();
+    private boolean isRehearsal;
     private int unfinishedShares;
     private int unwrittenChunks;
     private long hash;
@@ -48,6 +59,13 @@ final class SnapshotJob {
         this.sink = sink;
         tag = state.tag();
         sections = state.freeze(ready::add);
+    }
+
+    /** Makes this run all of a snapshot's code on a small part of the state. Call it before {@link #start}. */
+    SnapshotJob asRehearsal() {
+        isRehearsal = true;
+        sections.truncate(REHEARSED);
+        return this;
     }
 
     /** @param withValuations whether to value every account too, for the digest */
@@ -133,7 +151,7 @@ final class SnapshotJob {
     private final class Share {
         private final Worker worker;
         private final Pass pass;
-        private List<Frozen> frozen = new ArrayList<>();
+        private final Queue<Frozen> frozen = new ArrayDeque<>();
 
         private final List<Chunk> chunks = new ArrayList<>();
         private final ChunkWriter writer = new ChunkWriter(Part.HOLDINGS, chunks::add);
@@ -142,13 +160,18 @@ final class SnapshotJob {
 
         Share(Worker worker, Book book) {
             this.worker = worker;
-            pass = book.visitEveryone(account -> frozen.add(new Frozen(account, book.freeze(account))));
+            IntConsumer freeze = account -> frozen.add(new Frozen(account, book.freeze(account)));
+            pass = isRehearsal ? book.visit(account -> account < REHEARSED, freeze) : book.visitEveryone(freeze);
         }
 
         void slice() {
-            boolean isLast = pass.advance(Pass.SLICE);
-            List<Frozen> slice = frozen;
-            frozen = new ArrayList<>();
+            pass.advance(Pass.SLICE);
+            List<Frozen> slice = new ArrayList<>();
+            for (int lots = 0; lots < MOST_LOTS_IN_SLICE && !frozen.isEmpty(); ) {
+                lots += 1 + frozen.element().account().lotCount();
+                slice.add(frozen.remove());
+            }
+            boolean isLast = pass.isDone() && frozen.isEmpty();
             sink.offload(() -> encode(slice, isLast));
         }
 

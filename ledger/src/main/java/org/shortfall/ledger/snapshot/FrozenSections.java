@@ -13,10 +13,16 @@ public final class FrozenSections {
     private final Queue<Frozen> unwritten = new ArrayDeque<>();
     private final ByteWriter item = new ByteWriter();
     private int index;
+    private int mostItems = Integer.MAX_VALUE;
 
     public FrozenSections(Map<Part, Section> sections, Consumer<Chunk> chunks) {
         sections.forEach(
                 (part, section) -> unwritten.add(new Frozen(part, section.freeze(), new ChunkWriter(part, chunks))));
+    }
+
+    /** Leaves out all but the first items of each section. The chunks are then of no use as a snapshot. */
+    public void truncate(int items) {
+        mostItems = items;
     }
 
     public boolean isWritten() {
@@ -30,7 +36,7 @@ public final class FrozenSections {
     /** Takes one step, and returns how many bytes it wrote. */
     public int writeNext() {
         Frozen section = unwritten.element();
-        if (index == section.items.count()) {
+        if (index >= Math.min(mostItems, section.items.count())) {
             section.chunks.flush();
             section.items.release().run();
             unwritten.remove();

@@ -75,13 +75,13 @@ public final class AccountCodec {
         put((account.method == Method.PORTFOLIO ? PORTFOLIO : 0)
                 | (account.incomplete ? INCOMPLETE : 0)
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
-                | (account.provenance.doubts().isEmpty() ? 0 : DOUBTS)
-                | (account.provenance.takenBreaks.isEmpty() ? 0 : TAKEN_BREAKS)
+                | (account.provenance().doubts().isEmpty() ? 0 : DOUBTS)
+                | (account.provenance().takenBreaks.isEmpty() ? 0 : TAKEN_BREAKS)
                 | (fractions ? FRACTIONS : 0)
-                | (account.provenance.isEmptyButForAccruals() ? 0 : PROVENANCE)
-                | (account.provenance.accruals.isEmpty() ? 0 : ACCRUALS)
-                | (account.ties.isEmpty() ? 0 : TIES)
-                | (account.pastLots.isEmpty() ? 0 : PAST));
+                | (account.provenance().isEmptyButForAccruals() ? 0 : PROVENANCE)
+                | (account.provenance().accruals.isEmpty() ? 0 : ACCRUALS)
+                | (account.ties().isEmpty() ? 0 : TIES)
+                | (account.provenance().pastLots.isEmpty() ? 0 : PAST));
         if (account.houseMultiplier != Decimals.ONE) {
             put(account.houseMultiplier);
         }
@@ -91,7 +91,7 @@ public final class AccountCodec {
             put(currency + 1L);
             putBig(account.cash(currency).amount(), cashPlaces(fractions));
         }
-        write(account.provenance.doubts());
+        write(account.provenance().doubts());
         put(account.lots.size());
         if (order.length <= account.lots.size()) {
             order = new long[2 * account.lots.size() + 1];
@@ -108,26 +108,26 @@ public final class AccountCodec {
                 putZigzag(inMillionths ? quantity : quantity / Quantity.ONE);
             }
         });
-        writePastLots(account.pastLots.all(), fractions);
-        if (!account.provenance.isEmptyButForAccruals()) {
-            write(account.provenance);
+        writePastLots(account.provenance().pastLots.all(), fractions);
+        if (!account.provenance().isEmptyButForAccruals()) {
+            write(account.provenance());
         }
-        if (!account.provenance.accruals.isEmpty()) {
-            put(account.provenance.accruals.size());
-            account.provenance.accruals.forEach((accrual, amount) -> {
+        if (!account.provenance().accruals.isEmpty()) {
+            put(account.provenance().accruals.size());
+            account.provenance().accruals.forEach((accrual, amount) -> {
                 put(accrual.exTimeNs());
                 put(accrual.instrument());
                 putBig(amount, Balance.PLACES);
             });
         }
-        if (!account.ties.isEmpty()) {
-            put(account.ties.size());
-            account.ties.forEach(tie -> {
+        if (!account.ties().isEmpty()) {
+            put(account.ties().size());
+            account.ties().forEach(tie -> {
                 put(tie.instrument());
                 put(CAUSES.indexOf(tie.cause()));
             });
         }
-        writeTakenBreaks(account.provenance.takenBreaks);
+        writeTakenBreaks(account.provenance().takenBreaks);
         return Arrays.copyOf(bytes, length);
     }
 
@@ -189,10 +189,10 @@ public final class AccountCodec {
             provenance.openings.add((int) fingerprint);
         }
         for (long left = get(in); left > 0; left--) {
-            provenance.carriedAt.put(new Provenance.Key((int) get(in), (int) get(in)), getZigzag(in));
+            provenance.carriedAtToChange().put(new Provenance.Key((int) get(in), (int) get(in)), getZigzag(in));
         }
         for (long left = get(in); left > 0; left--) {
-            provenance.settled.put(new Provenance.Key((int) get(in), (int) get(in)), getBig(in, Quantity.PLACES));
+            provenance.settledToChange().put(new Provenance.Key((int) get(in), (int) get(in)), getBig(in, Quantity.PLACES));
         }
     }
 
@@ -208,7 +208,7 @@ public final class AccountCodec {
             }
         }
         return account.lots.hasFractions()
-                || account.pastLots.all().stream()
+                || account.provenance().pastLots.all().stream()
                         .anyMatch(lot -> lot.quantity().scale() > 0);
     }
 
@@ -261,7 +261,7 @@ public final class AccountCodec {
         }
         for (long left = (flags & DOUBTS) == 0 ? 0 : get(in); left > 0; left--) {
             Reason.Cause cause = Reason.Cause.named(getText(in));
-            account.provenance.raise(new NotedDoubt(
+            account.provenanceToChange().raise(new NotedDoubt(
                     cause,
                     (int) get(in),
                     getText(in),
@@ -271,20 +271,20 @@ public final class AccountCodec {
         }
         readLots(in, account.lots, fractions);
         for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {
-            account.pastLots.put(
+            account.provenanceToChange().pastLots.put(
                     new PastLot((int) get(in), (int) get(in), (int) get(in), getBig(in, quantityPlaces(fractions))));
         }
         if ((flags & PROVENANCE) != 0) {
-            read(in, account.provenance);
+            read(in, account.provenanceToChange());
         }
         for (long left = (flags & ACCRUALS) == 0 ? 0 : get(in); left > 0; left--) {
-            account.provenance.accruals.put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
+            account.provenanceToChange().accrualsToChange().put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
         }
         for (long left = (flags & TIES) == 0 ? 0 : get(in); left > 0; left--) {
-            account.ties.add(new Tie((int) get(in), CAUSES.get((int) get(in))));
+            account.tiesToChange().add(new Tie((int) get(in), CAUSES.get((int) get(in))));
         }
         if ((flags & TAKEN_BREAKS) != 0) {
-            account.provenance.takenBreaks = readTakenBreaks(in);
+            account.provenanceToChange().takenBreaks = readTakenBreaks(in);
         }
         return account;
     }

@@ -119,7 +119,7 @@ public final class Bookkeeper {
         }
         boolean isFirst = state.lots.open(instrument, book, added);
         if (isFirst && keepsProvenance) {
-            state.provenance.openings.add(instrument, book, stated);
+            state.provenanceToChange().openings.add(instrument, book, stated);
         }
         return isFirst;
     }
@@ -131,7 +131,8 @@ public final class Bookkeeper {
         } else if (!state.lots.isOpened(instrument, book)) {
             return keepsProvenance ? Outcome.CONFLICT : Outcome.SAVED;
         }
-        return !keepsProvenance || state.provenance.openings.contains(instrument, book, millionths)
+        // The search may sort the openings.
+        return !keepsProvenance || state.provenanceToChange().openings.contains(instrument, book, millionths)
                 ? Outcome.DUPLICATE
                 : Outcome.CONFLICT;
     }

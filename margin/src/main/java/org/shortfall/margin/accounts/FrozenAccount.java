@@ -17,6 +17,10 @@ public final class FrozenAccount {
         copy = account.freeze();
     }
 
+    public int lotCount() {
+        return copy.lots.pairCount();
+    }
+
     /** Gives what {@code Book.write} would have given. A writer is for one thread at a time. */
     public static Function<FrozenAccount, byte[]> writer() {
         AccountCodec codec = new AccountCodec();

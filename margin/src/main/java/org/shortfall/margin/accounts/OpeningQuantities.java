@@ -75,7 +75,7 @@ public final class OpeningQuantities {
         return copy;
     }
 
-    /** Makes this a copy that is only read. */
+    /** Makes this a copy of an original that will only be read from now on. */
     void share(OpeningQuantities original) {
         fingerprints = original.fingerprints;
         count = original.count;

@@ -1,27 +1,32 @@
 package org.shortfall.margin.accounts;
 
+import java.util.Map;
+import java.util.Collections;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.shortfall.model.Accrual;
 
-/** What statements need to know of an account's lots beside their quantities. No figure depends on it. */
+/**
+ * What statements need to know of an account's lots beside their quantities. No figure depends on it. Its maps are sorted, and
+ * each is made only when it is first changed, as most accounts need none.
+ */
 public final class Provenance {
-    public final OpeningQuantities openings = new OpeningQuantities();
+    final OpeningQuantities openings = new OpeningQuantities();
+    final PastLots pastLots = new PastLots();
 
     /** The price at which the latest statement carried each future. */
-    final SortedMap<Key, Long> carriedAt = new TreeMap<>(Key.ORDER);
+    Map<Key, Long> carriedAt = Collections.emptyMap();
 
     /** What each lot held when it was turned into cash. */
-    final SortedMap<Key, BigDecimal> settled = new TreeMap<>(Key.ORDER);
+    Map<Key, BigDecimal> settled = Collections.emptyMap();
 
     /** What each recent dividend paid the account. Before version 6, a statement that included it ended that. */
-    final NavigableMap<Accrual, BigDecimal> accruals = new TreeMap<>();
+    NavigableMap<Accrual, BigDecimal> accruals = Collections.emptyNavigableMap();
 
     List<TakenBreak> takenBreaks = List.of();
 
@@ -31,6 +36,21 @@ public final class Provenance {
         static final Comparator<Key> ORDER = (one, other) -> one.instrument != other.instrument
                 ? Integer.compare(one.instrument, other.instrument)
                 : Integer.compare(one.book, other.book);
+    }
+
+    Map<Key, Long> carriedAtToChange() {
+        carriedAt = carriedAt.isEmpty() ? new TreeMap<>(Key.ORDER) : carriedAt;
+        return carriedAt;
+    }
+
+    Map<Key, BigDecimal> settledToChange() {
+        settled = settled.isEmpty() ? new TreeMap<>(Key.ORDER) : settled;
+        return settled;
+    }
+
+    NavigableMap<Accrual, BigDecimal> accrualsToChange() {
+        accruals = accruals.isEmpty() ? new TreeMap<>() : accruals;
+        return accruals;
     }
 
     /** Oldest first. */
@@ -53,12 +73,15 @@ public final class Provenance {
         return openings.isEmpty() && carriedAt.isEmpty() && settled.isEmpty();
     }
 
-    void copyFrom(Provenance original) {
-        openings.share(original.openings);
-        carriedAt.putAll(original.carriedAt);
-        settled.putAll(original.settled);
-        accruals.putAll(original.accruals);
-        takenBreaks = original.takenBreaks;
-        doubts = original.doubts;
+    Provenance copy() {
+        Provenance copy = new Provenance();
+        copy.openings.share(openings);
+        pastLots.copyTo(copy.pastLots);
+        carriedAt.forEach((lot, price) -> copy.carriedAtToChange().put(lot, price));
+        settled.forEach((lot, held) -> copy.settledToChange().put(lot, held));
+        accruals.forEach((accrual, paid) -> copy.accrualsToChange().put(accrual, paid));
+        copy.takenBreaks = takenBreaks;
+        copy.doubts = doubts;
+        return copy;
     }
 }

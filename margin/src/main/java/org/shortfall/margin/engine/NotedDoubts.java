@@ -27,12 +27,12 @@ public final class NotedDoubts {
     }
 
     public List<NotedDoubt> of(int account) {
-        return doubted.get(account) ? accounts.get(account).provenance.doubts() : List.of();
+        return doubted.get(account) ? accounts.get(account).provenance().doubts() : List.of();
     }
 
     public void raise(int account, NotedDoubt doubt) {
         passes.beforeValueChanges(account);
-        accounts.toChange(account).provenance.raise(doubt);
+        accounts.toChange(account).provenanceToChange().raise(doubt);
         refresh(account);
     }
 
@@ -42,7 +42,7 @@ public final class NotedDoubts {
             return false;
         }
         passes.beforeValueChanges(account);
-        accounts.toChange(account).provenance.end(chosen);
+        accounts.toChange(account).provenanceToChange().end(chosen);
         refresh(account);
         return true;
     }
@@ -53,7 +53,7 @@ public final class NotedDoubts {
         doubted.set(
                 account,
                 accounts.has(account)
-                        && !accounts.get(account).provenance.doubts().isEmpty());
+                        && !accounts.get(account).provenance().doubts().isEmpty());
         if (had || doubted.get(account)) {
             setTold(
                     account,

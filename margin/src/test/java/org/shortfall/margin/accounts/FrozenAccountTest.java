@@ -1,5 +1,10 @@
 package org.shortfall.margin.accounts;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import org.shortfall.model.Accrual;
+import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -52,6 +57,23 @@ class FrozenAccountTest {
         }
     }
 
+    /** The collector may have to copy one for every account, in the pause after a snapshot has begun. */
+    @Test
+    void takesFewBytesHoweverMuchHistoryTheAccountHas() {
+        AccountState account = new AccountState(Method.RULES);
+        for (int instrument = 0; instrument < 100; instrument++) {
+            account.lots.open(instrument, 0, 1);
+            account.provenanceToChange().carriedAtToChange().put(new Provenance.Key(instrument, 0), 1L);
+        }
+        new FrozenAccount(account).discard();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        new FrozenAccount(account).discard();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(400);
+    }
+
     @Test
     void cannotBeWrittenTwice() {
         FrozenAccount frozen = new FrozenAccount(new AccountState(Method.RULES));
@@ -76,8 +98,13 @@ class FrozenAccountTest {
             case 1 ->
                 account.lots.set(instrument, book, false, BigDecimal.valueOf(random.nextLong(), random.nextInt(-3, 7)));
             case 2 -> account.cash(random.nextBoolean() ? Terms.USD : book).add(random.nextInt());
-            case 3 -> account.pastLots.put(new PastLot(instrument, book, 0, BigDecimal.valueOf(random.nextInt(3))));
+            case 3 -> account.provenanceToChange().pastLots.put(new PastLot(instrument, book, 0, BigDecimal.valueOf(random.nextInt(3))));
             case 4 -> account.incomplete = random.nextBoolean();
+            case 5 -> account.provenanceToChange().carriedAtToChange().put(new Provenance.Key(instrument, book), random.nextLong(100));
+            case 6 -> account.provenanceToChange().settledToChange().put(new Provenance.Key(instrument, book), BigDecimal.valueOf(random.nextInt(9)));
+            case 7 -> account.provenanceToChange().accrualsToChange().put(new Accrual(book, instrument), BigDecimal.valueOf(random.nextInt(9)));
+            case 8 -> account.provenanceToChange().openings.add(instrument, book, random.nextInt(9));
+            case 9 -> account.tiesToChange().add(new Tie(instrument, Reason.Cause.LATE_SPLIT));
             default -> account.lots.add(instrument, book, random.nextInt(-1, 2));
         }
     }

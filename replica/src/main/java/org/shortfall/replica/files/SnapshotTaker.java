@@ -184,14 +184,14 @@ public final class SnapshotTaker {
     }
 
     /**
-     * A process's first fills bring a snapshot that is thrown away. Otherwise its first real one would load that code,
+     * A process's first fills bring a partial snapshot that is thrown away. Otherwise its first real one would load that code,
      * and have the code that books fills compiled again, in the middle of the day.
      */
     public void onFills(Ledger ledger) {
         if (!rehearsed && !busy && unwrittenForks == 0) {
             rehearsed = true;
             busy = true;
-            ledger.snapshot(new Rehearsal());
+            ledger.rehearseSnapshot(new Rehearsal());
         }
     }
 

@@ -2,7 +2,6 @@ package org.shortfall.ledger.backoffice.openings;
 
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -35,30 +34,37 @@ public final class DatedRows implements Section {
 
         /** Drops repeats, and leaves room for a quarter more. */
         Rows inOrder() {
-            long[] rows = Arrays.copyOf(all, size);
-            Arrays.sort(rows);
-            int distinct = 0;
-            for (long row : rows) {
-                if (distinct == 0 || rows[distinct - 1] != row) {
-                    rows[distinct++] = row;
-                }
-            }
+            long[] rows = new long[size];
+            int distinct = sortInto(rows);
             return new Rows(Arrays.copyOf(rows, distinct + distinct / 4 + 4), distinct, distinct);
         }
 
-        void write(ByteWriter out) {
-            Rows rows = inOrder();
-            out.varint(rows.size);
-            Arrays.stream(rows.all, 0, rows.size).forEach(out::i64);
+        /** Sorts only the rows that are not in order yet, and merges them with the others. Returns how many are distinct. */
+        int sortInto(long[] target) {
+            System.arraycopy(all, sorted, target, sorted, size - sorted);
+            Arrays.sort(target, sorted, size);
+            int distinct = 0;
+            for (int older = 0, newer = sorted; older < sorted || newer < size; ) {
+                boolean isOlderNext = newer == size || (older < sorted && all[older] <= target[newer]);
+                long row = isOlderNext ? all[older++] : target[newer++];
+                if (distinct == 0 || target[distinct - 1] != row) {
+                    target[distinct++] = row;
+                }
+            }
+            return distinct;
         }
 
         static Rows read(ByteReader in) {
-            long[] all = LongStream.generate(in::i64).limit(in.varint()).toArray();
+            long[] all = new long[in.count("the number of dated rows", in.remaining() / Long.BYTES)];
+            for (int i = 0; i < all.length; i++) {
+                all[i] = in.i64();
+            }
             return new Rows(all, all.length, all.length);
         }
     }
 
-    private final ByAccount<Rows> accounts = new ByAccount<>(Rows::write, Rows::read);
+    private final ByAccount<Rows> accounts = new ByAccount<>(this::write, Rows::read);
+    private long[] scratch = {};
 
     void add(int account, long row) {
         accounts.put(account, of(account).with(row));
@@ -77,6 +83,17 @@ public final class DatedRows implements Section {
 
     private Rows of(int account) {
         return Objects.requireNonNullElse(accounts.get(account), Rows.NONE);
+    }
+
+    private void write(Rows rows, ByteWriter out) {
+        if (scratch.length < rows.size) {
+            scratch = new long[rows.size];
+        }
+        int distinct = rows.sortInto(scratch);
+        out.varint(distinct);
+        for (int i = 0; i < distinct; i++) {
+            out.i64(scratch[i]);
+        }
     }
 
     @Override
