@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.ChunkWriter;
 import org.shortfall.ledger.snapshot.FrozenSections;

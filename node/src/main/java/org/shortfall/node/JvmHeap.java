@@ -12,8 +12,8 @@ import org.shortfall.replica.room.Heap;
 final class JvmHeap implements Heap {
     static final JvmHeap INSTANCE = new JvmHeap();
 
-    /** G1 clears what a marking has found over its next 17 young collections at most, by a node's options. */
-    private static final int COLLECTIONS_AFTER_MARKING = 18;
+    /** G1 clears what a marking has found over its next 33 young collections at most, by a node's options. */
+    private static final int COLLECTIONS_AFTER_MARKING = 34;
 
     /** Small enough to be allocated among the young objects. */
     private static final int FILLER_BYTES = 64 << 10;

@@ -35,11 +35,6 @@ final class JvmOptions {
                 # Other nodes share this host, so the heap starts small and grows as it must.
                 -XX:InitialRAMPercentage=1.5
                 -XX:-AlwaysPreTouch
-                -XX:+G1UseAdaptiveIHOP
-                -XX:InitiatingHeapOccupancyPercent=45
-                -XX:G1NewSizePercent=5
-                -XX:G1MaxNewSizePercent=60
-                -XX:MaxTenuringThreshold=1
                 """;
     }
 
@@ -59,7 +54,8 @@ final class JvmOptions {
         -Xms96m
         -Xmx1g
         -XX:MaxNewSize=32m
-        -XX:MaxTenuringThreshold=1
+        -XX:G1HeapRegionSize=1m
+        -XX:ParallelGCThreads=2
         -XX:ActiveProcessorCount=2
         """.formatted(witness.name()) + compilersOf(witness);
     }

@@ -192,7 +192,9 @@ public final class AccountCodec {
             provenance.carriedAtToChange().put(new Provenance.Key((int) get(in), (int) get(in)), getZigzag(in));
         }
         for (long left = get(in); left > 0; left--) {
-            provenance.settledToChange().put(new Provenance.Key((int) get(in), (int) get(in)), getBig(in, Quantity.PLACES));
+            provenance
+                    .settledToChange()
+                    .put(new Provenance.Key((int) get(in), (int) get(in)), getBig(in, Quantity.PLACES));
         }
     }
 
@@ -261,24 +263,29 @@ public final class AccountCodec {
         }
         for (long left = (flags & DOUBTS) == 0 ? 0 : get(in); left > 0; left--) {
             Reason.Cause cause = Reason.Cause.named(getText(in));
-            account.provenanceToChange().raise(new NotedDoubt(
-                    cause,
-                    (int) get(in),
-                    getText(in),
-                    get(in),
-                    get(in),
-                    NotedDoubt.namesAnInput(cause) ? getText(in) : ""));
+            account.provenanceToChange()
+                    .raise(new NotedDoubt(
+                            cause,
+                            (int) get(in),
+                            getText(in),
+                            get(in),
+                            get(in),
+                            NotedDoubt.namesAnInput(cause) ? getText(in) : ""));
         }
         readLots(in, account.lots, fractions);
         for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {
-            account.provenanceToChange().pastLots.put(
-                    new PastLot((int) get(in), (int) get(in), (int) get(in), getBig(in, quantityPlaces(fractions))));
+            account.provenanceToChange()
+                    .pastLots
+                    .put(new PastLot(
+                            (int) get(in), (int) get(in), (int) get(in), getBig(in, quantityPlaces(fractions))));
         }
         if ((flags & PROVENANCE) != 0) {
             read(in, account.provenanceToChange());
         }
         for (long left = (flags & ACCRUALS) == 0 ? 0 : get(in); left > 0; left--) {
-            account.provenanceToChange().accrualsToChange().put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
+            account.provenanceToChange()
+                    .accrualsToChange()
+                    .put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
         }
         for (long left = (flags & TIES) == 0 ? 0 : get(in); left > 0; left--) {
             account.tiesToChange().add(new Tie((int) get(in), CAUSES.get((int) get(in))));

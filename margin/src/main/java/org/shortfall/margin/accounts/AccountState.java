@@ -1,8 +1,8 @@
 package org.shortfall.margin.accounts;
 
-import java.util.Collections;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;

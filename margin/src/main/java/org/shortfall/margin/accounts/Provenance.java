@@ -1,10 +1,10 @@
 package org.shortfall.margin.accounts;
 
-import java.util.Map;
-import java.util.Collections;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;

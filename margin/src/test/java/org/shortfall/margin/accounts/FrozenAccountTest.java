@@ -1,20 +1,20 @@
 package org.shortfall.margin.accounts;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import org.shortfall.model.Accrual;
-import org.shortfall.margin.rules.Tie;
-import org.shortfall.model.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Tie;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Method;
+import org.shortfall.model.Reason;
 
 class FrozenAccountTest {
     @SuppressWarnings("ArrayRecordComponent")
@@ -98,11 +98,23 @@ class FrozenAccountTest {
             case 1 ->
                 account.lots.set(instrument, book, false, BigDecimal.valueOf(random.nextLong(), random.nextInt(-3, 7)));
             case 2 -> account.cash(random.nextBoolean() ? Terms.USD : book).add(random.nextInt());
-            case 3 -> account.provenanceToChange().pastLots.put(new PastLot(instrument, book, 0, BigDecimal.valueOf(random.nextInt(3))));
+            case 3 ->
+                account.provenanceToChange()
+                        .pastLots
+                        .put(new PastLot(instrument, book, 0, BigDecimal.valueOf(random.nextInt(3))));
             case 4 -> account.incomplete = random.nextBoolean();
-            case 5 -> account.provenanceToChange().carriedAtToChange().put(new Provenance.Key(instrument, book), random.nextLong(100));
-            case 6 -> account.provenanceToChange().settledToChange().put(new Provenance.Key(instrument, book), BigDecimal.valueOf(random.nextInt(9)));
-            case 7 -> account.provenanceToChange().accrualsToChange().put(new Accrual(book, instrument), BigDecimal.valueOf(random.nextInt(9)));
+            case 5 ->
+                account.provenanceToChange()
+                        .carriedAtToChange()
+                        .put(new Provenance.Key(instrument, book), random.nextLong(100));
+            case 6 ->
+                account.provenanceToChange()
+                        .settledToChange()
+                        .put(new Provenance.Key(instrument, book), BigDecimal.valueOf(random.nextInt(9)));
+            case 7 ->
+                account.provenanceToChange()
+                        .accrualsToChange()
+                        .put(new Accrual(book, instrument), BigDecimal.valueOf(random.nextInt(9)));
             case 8 -> account.provenanceToChange().openings.add(instrument, book, random.nextInt(9));
             case 9 -> account.tiesToChange().add(new Tie(instrument, Reason.Cause.LATE_SPLIT));
             default -> account.lots.add(instrument, book, random.nextInt(-1, 2));

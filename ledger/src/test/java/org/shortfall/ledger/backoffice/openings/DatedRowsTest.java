@@ -15,10 +15,11 @@ class DatedRowsTest {
         SplittableRandom random = new SplittableRandom(1);
         DatedRows rows = new DatedRows();
         SortedSet<Long> model = new TreeSet<>();
-        Runnable addSome = () -> random.longs(1 + random.nextInt(400), -3000, 3000).forEach(row -> {
-            assertThat(rows.has(0, row)).isEqualTo(!model.add(row));
-            rows.add(0, row);
-        });
+        Runnable addSome =
+                () -> random.longs(1 + random.nextInt(400), -3000, 3000).forEach(row -> {
+                    assertThat(rows.has(0, row)).isEqualTo(!model.add(row));
+                    rows.add(0, row);
+                });
         addSome.run();
         for (int round = 0; round < 50; round++) {
             Items frozen = rows.freeze();
