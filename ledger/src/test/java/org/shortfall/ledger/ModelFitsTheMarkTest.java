@@ -152,6 +152,19 @@ class ModelFitsTheMarkTest {
         assertThat(feed.doubts(hedged)).isEmpty();
     }
 
+    /** The put has no time value left once the index and its quote add up to 6600. */
+    @ParameterizedTest
+    @CsvSource({
+        "X=5999; X=5996; X=5981; 11,",
+        "X=5999; X=5979; 11, LAGGING_OPTION",
+        "X=5999; X=5996; X=5981; X=5979.9; 11, LAGGING_OPTION",
+        "X=5999; P=602; X=5997; 11, LAGGING_OPTION",
+        "X=5999; P=600; X=6001; 11,"
+    })
+    void smallMovesOfTheIndexAreJudgedLikeLargeOnes(String steps, Reason.@Nullable Cause expected) {
+        onAFeedTheQuoteHasTimeToFollowItsIndex(steps, expected);
+    }
+
     @Test
     void confirmingAnOldQuoteLeavesTheRatesInDoubt() {
         PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));

@@ -7,6 +7,7 @@ import org.shortfall.margin.rules.StressMove;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
 
 /**
  * One option at its present marks, as the price checks see it. It is a cursor, which holds until it reads another option or the
@@ -149,15 +150,28 @@ public final class MarkedOption {
      * value plus the effect of the rates, and compounding by an exponent x of at most one changes an amount by under 2x of itself.
      */
     public boolean mayContradictRates() {
-        if (!isEuropean || statesVolatility()) {
-            return isEuropean;
+        return isEuropean && excessOverLeastValue() <= 0;
+    }
+
+    /** If {@link #mayContradictRates} is false, it stays so while the underlying alone moves by up to this much. The bound moves by at most thrice as much. */
+    public long moveThatCannotContradictRates() {
+        if (!isEuropean) {
+            return Limits.MAX_PRICE;
+        }
+        return packed.has(id, PackedTerms.STATES_DELIVERABLE) ? 0 : (long) (excessOverLeastValue() / 4);
+    }
+
+    /** A lower bound. */
+    private double excessOverLeastValue() {
+        if (statesVolatility()) {
+            return 0;
         }
         RiskProfile rates = terms(underlying).risk();
         double mostYears = Math.max(1, (double) packed.expiryDay(id) - instruments.today()) / 365;
         double exponent =
                 mostYears * Math.max(Math.abs(rates.interestRate()), Math.abs(rates.dividendYield())) / Decimals.ONE;
         double size = Math.abs((double) delivered) + Math.abs((double) packed.strike(id));
-        return exponent > 1 || mark <= inTheMoney + (2 * exponent + ROUNDING) * size;
+        return exponent > 1 ? 0 : mark - (inTheMoney + (2 * exponent + ROUNDING) * size);
     }
 
     /** All that the model needs. This reads the full terms, so it is slow. */
