@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Says in words what one of nine voters lacks for a majority. */
 record SiteStatus(Voter voter, SiteVoting sites) {
     private static final String OVERRIDE =
-            "an operator who is sure that no disk at a site is an old copy can attest that site's replica";
+            "an operator who is sure that no disk at a site is an old copy, and that any site which it paired with and can't reach" + " has stopped, can attest that site's node";
 
     /** The replica at the other site of this voter's pair, or {@link Sequencer#NOBODY}. */
     int partner() {
