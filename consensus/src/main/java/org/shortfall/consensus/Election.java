@@ -380,7 +380,7 @@ final class Election {
                 standing.trust(),
                 able,
                 standing.willingToLead(),
-                voter.quorum().hasWitnesses() ? sites.claim() : null);
+                voter.quorum().hasWitnesses() && voter.reachesAnElectorate(sites.claim()) ? sites.claim() : null);
     }
 
     private Candidate candidate(int id, PreVote preVote) {

@@ -296,7 +296,8 @@ final class Following {
                 && standing.readyToLead()
                 && standing.willingToLead()
                 && !voter.disk().stalled()
-                && !fetch.installing();
+                && !fetch.installing()
+                && (!voter.quorum().hasWitnesses() || voter.quorum().isMajority(voter::countsOn));
         return fit ? Stage.FIT_TO_LEAD : Stage.VERIFIED;
     }
 }

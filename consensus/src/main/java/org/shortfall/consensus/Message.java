@@ -66,7 +66,7 @@ sealed interface Message
      * @param forTerm the first term in which the sender is still free to vote or win
      * @param standing the sender hears the recipient, may form a majority with it, knows its term floor and has a working disk
      * @param willing the sender is not stopping or replaying, and its disk has not lately been slow
-     * @param claim null in a shard of three voters
+     * @param claim null in a shard of three voters, and from a sender that reaches too few voters to win, which would only draw votes from one that can
      */
     record PreVote(
             long forTerm,

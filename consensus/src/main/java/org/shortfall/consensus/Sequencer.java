@@ -411,10 +411,7 @@ public final class Sequencer {
     public boolean mayRestart() {
         if (voter.quorum().hasWitnesses()) {
             return voter.standing().verified()
-                    && voter.quorum()
-                            .isMajority(member -> member != voter.self()
-                                    && voter.log().mode().counts(member)
-                                    && voter.link(member).isVerifiedAndInTouch());
+                    && voter.quorum().isMajority(member -> member != voter.self() && voter.countsOn(member));
         }
         Partnership partnership = voter.partnership();
         return voter.standing().verified()

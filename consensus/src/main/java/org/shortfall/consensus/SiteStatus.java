@@ -2,13 +2,13 @@ package org.shortfall.consensus;
 
 import java.util.Collections;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Says in words what one of nine voters lacks for a majority. */
 record SiteStatus(Voter voter, SiteVoting sites) {
     private static final String OVERRIDE =
-            "an operator who is sure that no disk at a site is an old copy, and that any site which it paired with and can't reach" + " has stopped, can attest that site's node";
+            "an operator who is sure that no disk at a site is an old copy, and that any site which it paired with and can't reach"
+                    + " has stopped, can attest that site's node";
 
     /** The replica at the other site of this voter's pair, or {@link Sequencer#NOBODY}. */
     int partner() {
@@ -43,12 +43,11 @@ record SiteStatus(Voter voter, SiteVoting sites) {
 
     @Nullable
     String whyNothingIsSaved() {
-        IntPredicate counts = member -> voter.log().mode().counts(member)
-                && (member == voter.self() || voter.link(member).isVerifiedAndInTouch());
-        return voter.quorum().isMajority(counts)
+
+        return voter.quorum().isMajority(voter::countsOn)
                 ? null
                 : "five verified voters: nothing can be saved while %s are down or catching up"
-                        .formatted(voter.namesOf(link -> !counts.test(link.peer())));
+                        .formatted(voter.namesOf(link -> !voter.countsOn(link.peer())));
     }
 
     String whyNoLeader() {

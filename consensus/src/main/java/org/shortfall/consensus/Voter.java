@@ -103,6 +103,18 @@ record Voter(
         return names.isEmpty() ? "another member" : names;
     }
 
+    /** Among nine: whether the voters that are in touch with this one could elect it by that claim. */
+    boolean reachesAnElectorate(Message.Claim claim) {
+        Map<Integer, Trust> trusts = trustsOf(Link::inTouch);
+        trusts.put(self(), standing.trust());
+        return quorum.mayElect(trusts, claim);
+    }
+
+    /** Whether the member is this voter or is verified and in touch with it, and its site is not left out. */
+    boolean countsOn(int member) {
+        return log.mode().counts(member) && (member == self() || link(member).isVerifiedAndInTouch());
+    }
+
     void giveUpHistory() {
         if (standing.giveUp()) {
             host.onHistoryGivenUp();

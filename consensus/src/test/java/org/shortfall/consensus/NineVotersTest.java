@@ -40,6 +40,20 @@ class NineVotersTest {
         });
     }
 
+    /** As when a firewall keeps one host from most witnesses' ports. */
+    @Test
+    void aPreferredReplicaThatReachesTooFewVotersDoesNotKeepTheOthersFromElecting() {
+        Seeds.run(20, seed -> {
+            SimCluster cluster = loaded(seed, 9);
+            cluster.crash(B);
+            IntStream.range(5, 9).forEach(witness -> cluster.network.cut(A, witness));
+            cluster.await("the far replica's lead", 2000, () -> cluster.leader() == C);
+            long term = cluster.sequencer(C).term();
+            cluster.runMs(3000);
+            assertThat(cluster.sequencer(C).term()).isEqualTo(term);
+        });
+    }
+
     @Test
     void aColdStartTakesAnyEight() {
         Seeds.run(9, seed -> {

@@ -117,7 +117,10 @@ public final class DoubtJudge {
                 own.size() <= 1
                         && answer.reasons().stream()
                                 .allMatch(reason -> own.contains(reason)
-                                        || OF_NO_ACCOUNT.contains(reason.cause()) || timeline.doubt.isDatedBy(reason, answer.tag().timeNs()) || (mayUseFeed && reason.cause() == Reason.Cause.LATE_FEED)),
+                                        || OF_NO_ACCOUNT.contains(reason.cause())
+                                        || timeline.doubt.isDatedBy(
+                                                reason, answer.tag().timeNs())
+                                        || (mayUseFeed && reason.cause() == Reason.Cause.LATE_FEED)),
                 Promise.HONEST,
                 () -> answer + where + " has a reason that is not that of " + timeline.doubt);
         findings.count(

@@ -178,10 +178,12 @@ public final class StagedDoubt {
                 };
     }
 
-/** Whether it is the note that the manual promises once this doubt's price, which was set by hand, is five minutes old. */
-boolean isDatedBy(Reason reason, long shardTimeNs) {
-return reason.cause() == Reason.Cause.HAND_PRICE && List.of(name, undefined()).contains(reason.instrument()) && shardTimeNs - timeNs >= Duration.ofMinutes(5).toNanos();
-}
+    /** Whether it is the note that the manual promises once this doubt's price, which was set by hand, is five minutes old. */
+    boolean isDatedBy(Reason reason, long shardTimeNs) {
+        return reason.cause() == Reason.Cause.HAND_PRICE
+                && List.of(name, undefined()).contains(reason.instrument())
+                && shardTimeNs - timeNs >= Duration.ofMinutes(5).toNanos();
+    }
 
     @Override
     public String toString() {
