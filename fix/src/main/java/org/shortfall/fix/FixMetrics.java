@@ -32,13 +32,15 @@ final class FixMetrics {
         }
     }
 
-    /** Finding a series costs far more than adding to it, so that is done once for each run of one result. */
+    /** Finding a series costs far more than adding to it, so that is done once for each result in a batch. */
     void add(FixSession session, List<Booker.Settled> settled) {
-        for (int from = 0, to = 1; from < settled.size(); to++) {
-            Result result = settled.get(from).result();
-            if (to == settled.size() || settled.get(to).result() != result) {
-                messages.labelValues(session.senderCompId(), label(result)).inc(to - from);
-                from = to;
+        for (Result result : Result.values()) {
+            int count = 0;
+            for (int i = 0; i < settled.size(); i++) {
+                count += settled.get(i).result() == result ? 1 : 0;
+            }
+            if (count > 0) {
+                messages.labelValues(session.senderCompId(), label(result)).inc(count);
             }
         }
     }

@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys that are probed together, so that their cache misses overlap. It allocates nothing once it has grown. */
 public final class KeyBatch {
+    /** A large batch's first cache lines would be evicted before their use if all were fetched at once. */
+    private static final int PREFETCHED_AT_ONCE = 32;
+
     private final IdentityStore store;
     private byte[] bytes = {};
     private int[] ends = {0};
     private long[] hashes = {};
     private long[] logs = {};
     private int size;
+    private int prefetchedRows;
     /** The rows whose namesakes will be asked for. A source's ceiling says nothing of those. */
     private boolean[] forAnySource = {};
 
@@ -35,6 +39,7 @@ public final class KeyBatch {
 
     public void clear() {
         size = 0;
+        prefetchedRows = 0;
         probed.clear();
         probed.add(null);
     }
@@ -71,11 +76,6 @@ public final class KeyBatch {
         Indexed runs = log.indexed();
         int mark = probed.size();
         probed.add(runs);
-        long sum = 0;
-        for (int row = 0; row < size; row++) {
-            sum += logs[row] == log.id ? log.prefetch(hashes[row]) : 0;
-        }
-        prefetched = sum;
         if (runs == null) {
             return;
         }
@@ -104,6 +104,9 @@ public final class KeyBatch {
 
     /** Right whatever was put since {@link #readAhead}, and without it too. */
     public byte @Nullable [] get(KeyedLog log, int row) {
+        if (row >= prefetchedRows) {
+            prefetchFrom(row, log);
+        }
         return log.get(hashes[row], bytes, ends[row], ends[row + 1], probed.get(ruledOutIn[row]));
     }
 
@@ -115,6 +118,15 @@ public final class KeyBatch {
 
     public void put(KeyedLog log, int row, byte[] value, int length) {
         log.put(hashes[row], bytes, ends[row], ends[row + 1], value, length);
+    }
+
+    private void prefetchFrom(int first, KeyedLog log) {
+        prefetchedRows = Math.min(size, first + PREFETCHED_AT_ONCE);
+        long sum = 0;
+        for (int row = first; row < prefetchedRows; row++) {
+            sum += log.prefetch(hashes[row]);
+        }
+        prefetched = sum;
     }
 
     private void probeSmallRuns(Indexed runs, int count) {
