@@ -207,10 +207,10 @@ final class PriorConnections {
         takeUp(late, each -> each.bookmark.landmark().equals(report));
     }
 
-    /** A Logon that the counterparty gave up just before this one may have reached the shards only after they were asked. */
+    /** A connection that brought only its Logon is of this sequence if that number had no report, whenever the shards told of it. */
     private void takeUpSkippedLogons() {
         takeUp(
-                late,
+                known().toList(),
                 each -> !each.bookmark.landmark().isKnown()
                         && each.bookmark.next() <= each.logonNumber + 1
                         && skipped.contains(each.logonNumber));

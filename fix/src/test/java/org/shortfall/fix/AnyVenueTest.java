@@ -167,6 +167,16 @@ class AnyVenueTest {
         play(2002809, Conduct.RECKLESS);
     }
 
+    @Test
+    void aResetIsALossThoughOnlyAnUnansweredLogonShowedIt() {
+        play(2108288, Conduct.RECKLESS);
+    }
+
+    @Test
+    void aConnectionThatBroughtOnlyItsLogonIsTakenUpByAGapFillOverThat() {
+        play(2107634, Conduct.WELL_BEHAVED);
+    }
+
     /** A copy reconnects twice with no proof; a copy that had a break logs out and on again within one lease. */
     @ParameterizedTest
     @CsvSource({"2002341, RECKLESS", "2002347, UNRULY"})

@@ -123,6 +123,20 @@ final class Connection {
         return report.state() != State.OPENING && report.state() != State.ABANDONED;
     }
 
+    boolean isAbandoned() {
+        return latest.state() == State.ABANDONED;
+    }
+
+    /** Whether its Logon had a number that the other had reached, which has been silent since. Logons have no dates before version 6. */
+    boolean mayHaveReset(Connection other) {
+        return latest.logonSentNs() > other.latest.logonSentNs()
+                && latest.logonNumber()
+                        < Math.max(
+                                other.latest.logonNumber() + 1,
+                                other.latest.bookmark().next())
+                && other.aliveNs <= openedNs;
+    }
+
     boolean isOpen() {
         return standing == Standing.UNPROVEN || isWhole();
     }

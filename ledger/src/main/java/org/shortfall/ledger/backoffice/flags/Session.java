@@ -72,7 +72,7 @@ final class Session {
             takeUpBySuccessor(own);
         }
         if (report.state() == State.ABANDONED) {
-            connections.remove(own);
+            own.close(Standing.CLOSED);
         } else if (report.state() == State.LOGGED_OUT && own.standing != Standing.REPLACED) {
             own.close(Standing.CLOSED);
         }
@@ -118,8 +118,14 @@ final class Session {
 
     /** A node sends its reports in order, so none can be late for a connection before its last of the same standing. */
     private void forgetOld() {
-        for (Connection old : List.copyOf(connections)) {
+        for (Connection abandoned : all(Connection::isAbandoned).reversed()) {
+            if (!isOnlySignOfReset(abandoned)) {
+                connections.remove(abandoned);
+            }
+        }
+        for (Connection old : all(each -> !each.isAbandoned())) {
             long later = connections.subList(connections.indexOf(old) + 1, connections.size()).stream()
+                    .filter(each -> !each.isAbandoned())
                     .filter(each ->
                             each.standing == old.standing && each.latest.node().equals(old.latest.node()))
                     .count();
@@ -127,6 +133,12 @@ final class Session {
                 connections.remove(old);
             }
         }
+    }
+
+    /** A Logon that was never answered brought no reports, but the next one may have counted past the numbers that it used again. */
+    private boolean isOnlySignOfReset(Connection abandoned) {
+        return any(open -> open.isOpen()
+                && all(each -> each.isAbandoned() && each.mayHaveReset(open)).equals(List.of(abandoned)));
     }
 
     /** {@link #setGap} must follow, once the coverage by other copies is up to date. */
@@ -320,7 +332,7 @@ final class Session {
     }
 
     List<SessionCopy> copies() {
-        return all(each -> each.standing != Standing.REPLACED).stream()
+        return all(each -> each.standing != Standing.REPLACED || each.isAbandoned()).stream()
                 .map(each -> new SessionCopy(each.latest, each.isOpen(), each.writtenOffBefore))
                 .toList();
     }
