@@ -23,17 +23,16 @@ public final class HeapGrowth {
 
     private HeapGrowth() {}
 
-    /** Runs for the life of the process, and touches each part that the heap gains. It returns at once if the heap may shrink. */
+    /** Runs for the life of the process. It returns at once if the heap may shrink. */
     public static void run() {
         HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         List<GarbageCollectorMXBean> markers = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> collector.getName().equals("G1 Concurrent GC"))
                 .toList();
-        if (markers.isEmpty() || HeapPrefault.mayShrink(vm)) {
+        if (markers.isEmpty() || !vm.getVMOption("MaxHeapFreeRatio").getValue().equals("100")) {
             return;
         }
         int usualPercent = Integer.parseInt(vm.getVMOption(LEAST_FREE).getValue());
-        Runnable touchGrowth = HeapPrefault.run();
         long markings = 0;
         long tightUntilNs = System.nanoTime();
         while (true) {
@@ -45,7 +44,6 @@ public final class HeapGrowth {
             }
             boolean isTight = System.nanoTime() - tightUntilNs < 0;
             vm.setVMOption(LEAST_FREE, Integer.toString(Math.max(usualPercent, isTight ? PERCENT_FREE_WHEN_TIGHT : 0)));
-            touchGrowth.run();
         }
     }
 }
