@@ -1,9 +1,11 @@
 package org.shortfall.audit;
 
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.market.FrozenMarket;
 import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.Membership;
@@ -69,5 +71,10 @@ record LaterMarks(FrozenMarket earlier, Market later, IntPredicate hasSplit) imp
     @Override
     public int today() {
         return earlier.today();
+    }
+
+    @Override
+    public Map<String, HouseSchedule> schedules() {
+        return earlier.schedules();
     }
 }

@@ -53,6 +53,7 @@ final class Movers {
         breakdown.classes().forEach(each -> charge(name(each.riskClass()), each.charge(), each.currency()));
         breakdown.scans().forEach(each -> charge(name(each.riskClass()), each.charge(), each.currency()));
         breakdown.spans().forEach(each -> charge(each.commodity(), each.charge(), each.currency()));
+        breakdown.surcharges().forEach(each -> charge(name(each.subject()), each.amount(), each.currency()));
         breakdown.groups().forEach(each -> charge(each.group(), each.charge(), each.currency()));
         foreign().forEach(each -> charge(name(each.currency()), each.addOnUsd(), Terms.USD));
         overriddenMarks = marksInUse()

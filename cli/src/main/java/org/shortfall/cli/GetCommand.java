@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -81,6 +82,14 @@ final class GetCommand extends Subcommand {
     private void printWithCharges(Seen<Answer> shown) {
         AccountDetail detail = Objects.requireNonNull(lastDetail);
         print(shown, detail);
+        BigDecimal regulatory = detail.regulatoryRequirement();
+        if (regulatory != null) {
+            out().println(TextTable.printable("Schedule %s: house requirement %s, regulatory %s."
+                    .formatted(
+                            detail.schedule(),
+                            TextTable.text(detail.answer().margin().requirement()),
+                            TextTable.text(regulatory))));
+        }
         AccountDetail.ManualPrice manual = detail.oldestManualPrice();
         if (manual != null) {
             out().println(AnswerText.oldestManualPrice(manual));

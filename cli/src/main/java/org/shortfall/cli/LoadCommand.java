@@ -46,6 +46,7 @@ import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 import org.shortfall.protocol.service.Catalogue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -132,7 +133,8 @@ final class LoadCommand extends Subcommand {
     /** The kinds of CSV file, and SPAN files. */
     static final class Kinds implements Iterable<String>, ITypeConverter<String> {
         private static final List<String> ALL = Stream.concat(
-                        Arrays.stream(RowKind.values()).map(RowKind::toString), Stream.of(SpanLoad.KIND))
+                        Arrays.stream(RowKind.values()).map(RowKind::toString),
+                        Stream.of(ScheduleRows.LAYOUT.toString(), SpanLoad.KIND))
                 .toList();
 
         @Override
@@ -160,6 +162,10 @@ final class LoadCommand extends Subcommand {
         } else if (validThrough != null) {
             throw new InvalidInputException("--valid-through is only for a SPAN file");
         }
+        if (kindName.equals(ScheduleRows.LAYOUT.toString())) {
+            loadSchedules();
+            return;
+        }
         kind = kindNamed(kindName);
         if ((asOf != null || complete) && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
             throw new InvalidInputException(
@@ -182,15 +188,30 @@ final class LoadCommand extends Subcommand {
                 .orElseThrow();
     }
 
+    private void loadSchedules() throws IOException {
+        if (asOf != null || complete || goodUntil.isGiven()) {
+            throw new InvalidInputException("--as-of, --complete and --good-until are not for schedules");
+        }
+        try (ShortfallClient cluster = client.connect()) {
+            setStatedAt(cluster);
+            new ScheduleLoad(path, csv.open(CsvOptions.rereadable(path), ScheduleRows.LAYOUT, cluster), expected)
+                    .run(cluster, out(), err());
+        }
+    }
+
+    private void setStatedAt(ShortfallClient cluster) {
+        if (statedAt != null) {
+            csv.set(
+                    Stated.COLUMN,
+                    statedAt.equalsIgnoreCase("now")
+                            ? Times.toInstant(ClusterTime.nowNs(cluster)).toString()
+                            : statedAt);
+        }
+    }
+
     private void load(Path source) {
         try (ShortfallClient cluster = client.connect()) {
-            if (statedAt != null) {
-                csv.set(
-                        Stated.COLUMN,
-                        statedAt.equalsIgnoreCase("now")
-                                ? Times.toInstant(ClusterTime.nowNs(cluster)).toString()
-                                : statedAt);
-            }
+            setStatedAt(cluster);
             goodUntil
                     .timeNs(() -> ClusterTime.nowNs(cluster), csv.spelling())
                     .ifPresent(timeNs ->

@@ -136,7 +136,12 @@ class BenchTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"--vectors none,no-vectors", "--long-chains,long-chains", "--grouped-stocks,grouped-stocks"})
+    @CsvSource({
+        "--vectors none,no-vectors",
+        "--long-chains,long-chains",
+        "--grouped-stocks,grouped-stocks",
+        "--schedules,schedules"
+    })
     void aBookWithOtherInstrumentsIsCheckedThroughACrash(String option, String name) throws IOException {
         try (LocalCluster cluster = LocalCluster.start(cluster(1))) {
             String book = " --scale " + BOOK.scale() + " --cluster "

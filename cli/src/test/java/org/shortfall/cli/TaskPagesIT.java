@@ -24,7 +24,13 @@ import org.shortfall.provision.Topologies;
 class TaskPagesIT {
     private static final Path TASKS = Shell.ROOT.resolve("docs/tasks");
     private static final List<String> PAGES = List.of(
-            "take-over-a-book.md", "a-normal-day.md", "option-expiry.md", "span.md", "drop-copy.md", "python-feed.md");
+            "take-over-a-book.md",
+            "a-normal-day.md",
+            "option-expiry.md",
+            "span.md",
+            "schedules.md",
+            "drop-copy.md",
+            "python-feed.md");
     private static final Pattern DEFAULT_PORT = Pattern.compile("(?<=[ :])74([01][0-9])\\b");
 
     @TempDir

@@ -44,6 +44,7 @@ import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 import org.shortfall.model.span.SpanFile;
 import org.shortfall.protocol.FeedOutcome;
 
@@ -94,6 +95,7 @@ record InputEndpoints(
                 rows("/v1/bookings", Role.ADMIN, RowKind.BOOKINGS),
                 rows("/v1/confirmations", Role.ADMIN, RowKind.CONFIRMATIONS),
                 rows("/v1/scenarios", Role.ADMIN, RowKind.SCENARIOS),
+                HttpRoute.post("/v1/schedules", Role.ADMIN, this::schedules),
                 new HttpRoute(
                         HttpMethod.POST,
                         HttpRoute.split("/v1/span"),
@@ -276,6 +278,21 @@ record InputEndpoints(
         List<Input> parts = List.copyOf(file.parts());
         requireRoom(parts);
         return reply(call, admin.forCall(parts).loadSpan(file).thenApply(List::of));
+    }
+
+    /** A schedule can fill a batch by itself, so they are sent one at a time. */
+    private CompletableFuture<HttpReply> schedules(HttpCall call) {
+        ScheduleRows rows = new ScheduleRows();
+        var _ = JsonBody.read(call, body -> body.rows(ScheduleRows.LAYOUT.columns(), rows::add));
+        List<Input> schedules = List.copyOf(rows.schedules());
+        requireRoom(schedules);
+        return reply(
+                call,
+                CompletableFuture.supplyAsync(
+                        () -> schedules.stream()
+                                .flatMap(each -> send(admin, call, List.of(each)).join().stream())
+                                .toList(),
+                        Gateway.WORKERS));
     }
 
     private void requireRoom(List<Input> inputs) {

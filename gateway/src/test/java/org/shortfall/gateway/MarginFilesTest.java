@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** SPAN files on two real shards, loaded while a site is down. */
+/** SPAN files and house schedules on two real shards, loaded while a site is down. */
 @Timeout(120)
 @Tag("network")
 class MarginFilesTest {
@@ -23,15 +23,18 @@ class MarginFilesTest {
     Path folder;
 
     @Test
-    void aSpanFileReachesEveryShardThroughTheLossOfEachSite() throws Exception {
+    void theyReachEveryShardThroughTheLossOfEachSite() throws Exception {
         try (HttpCluster cluster = new HttpCluster(folder, 2, false)) {
             List<String> accounts = List.of(cluster.nameIn(1, "A"), cluster.nameIn(2, "A"));
             cluster.save("/v1/instruments", """
-          [{"instrument": "OIL", "kind": "future", "price": 70, "multiplier": 10, "contract_margin": 1, "span_series": "X:OIL:202703"}]""");
+          [{"instrument": "OIL", "kind": "future", "price": 70, "multiplier": 10, "contract_margin": 1, "span_series": "X:OIL:202703"},
+                     {"instrument": "X", "kind": "stock", "price": 100}]""");
+            loadSchedule(cluster, "a1", 29).ok();
             for (String account : accounts) {
-                cluster.save("/v1/accounts", "[{\"account\": \"%s\"}]".formatted(account));
+                cluster.save("/v1/accounts", "[{\"account\": \"%s\", \"schedule\": \"S\"}]".formatted(account));
                 cluster.save("/v1/fills", """
-          [{"source": "%s", "sequence": 1, "account": "%<s", "instrument": "OIL", "quantity": 1, "price": 70, "time": "%s"}]""".formatted(account, Instant.now()));
+          [{"source": "%s", "sequence": 1, "account": "%<s", "instrument": "OIL", "quantity": 1, "price": 70, "time": "%s"},
+                         {"source": "%1$s", "sequence": 2, "account": "%1$s", "instrument": "X", "quantity": 1000, "price": 100, "time": "%2$s"}]""".formatted(account, Instant.now()));
             }
             String today = LocalDate.now(ZoneOffset.UTC).format(DateTimeFormatter.BASIC_ISO_DATE);
             loadSpan(cluster, "a1", "<html/>").isError(400, "not a SPAN file");
@@ -45,6 +48,7 @@ class MarginFilesTest {
                         .replace("20270301", today)
                         .replace("<outr>70", "<outr>" + round);
                 loadSpan(cluster, "bca".charAt(round) + "2", file).ok();
+                loadSchedule(cluster, "bca".charAt(round) + "1", 30 + round).ok();
                 lost.forEach(cluster::startNode);
 
                 for (String node : lost) {
@@ -52,9 +56,11 @@ class MarginFilesTest {
                 }
                 for (String account : accounts) {
                     JsonNode answer = HttpCluster.patiently(
-                                    () -> cluster.get(lost.getFirst(), "/v1/accounts/" + account))
+                                    () -> cluster.get(lost.getFirst(), "/v1/accounts/" + account + "/detail"))
                             .ok();
-                    assertThat(answer.findValue("requirement").asText()).isEqualTo("90" + round + ".00");
+                    assertThat(answer.findValue("requirement").asText())
+                            .isEqualTo(1000 * (30 + round) + 900 + round + ".00");
+                    assertThat(answer.get("regulatory_requirement").asText()).isEqualTo(25_000 + 900 + round + ".00");
                     assertThat(answer.toString()).doesNotContain("span_");
                 }
             }
@@ -64,5 +70,11 @@ class MarginFilesTest {
     private static HttpCluster.Result loadSpan(HttpCluster cluster, String node, String file) throws Exception {
         return HttpCluster.patiently(() -> cluster.send(
                 cluster.request(node, "/v1/span", cluster.folder.adminToken()).POST(BodyPublishers.ofString(file))));
+    }
+
+    private static HttpCluster.Result loadSchedule(HttpCluster cluster, String node, int percent) throws Exception {
+        String rows =
+                "[{\"schedule\": \"S\", \"long_rate\": 0.%d, \"stated_at\": \"%s\"}]".formatted(percent, Instant.now());
+        return HttpCluster.patiently(() -> cluster.post(node, "/v1/schedules", rows));
     }
 }

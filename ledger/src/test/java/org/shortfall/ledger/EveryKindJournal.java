@@ -35,6 +35,7 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.FillTrace;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.HouseRates;
 import org.shortfall.model.Input;
 import org.shortfall.model.InputKind;
 import org.shortfall.model.Instrument;
@@ -57,6 +58,7 @@ import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Schedule;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
@@ -147,7 +149,16 @@ final class EveryKindJournal {
         inputs.add(Account.complete("A", Method.RULES, BigDecimal.valueOf(50_000)));
         inputs.add(Account.complete("B", Method.PORTFOLIO, BigDecimal.valueOf(50_000)));
         inputs.add(Account.complete("C", Method.RULES, BigDecimal.ZERO));
+        inputs.add(schedule());
+        inputs.add(AccountChange.ofSchedule("C", "HOUSE").statedAt(nowNs));
         return new Records(random.nextLong(), inputs);
+    }
+
+    private Schedule schedule() {
+        return new Schedule(
+                "HOUSE",
+                List.of(new Schedule.Row(
+                        Schedule.Target.INSTRUMENT, pick(STOCKS), HouseRates.ofLongRate(random.nextLong(ONE)))));
     }
 
     private Body body() {
@@ -317,6 +328,7 @@ final class EveryKindJournal {
                         random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList(),
                         random.nextBoolean() ? null : 100 * ONE);
             case SPAN_PART -> pick(SpanFilesTest.file(random.nextInt(2), 900, "USD"));
+            case SCHEDULE -> schedule().statedAt(Times.toInstant(nowNs));
             case SESSION_DECLARATIONS ->
                 new SessionDeclarations(List.of(new SessionDeclarations.Declaration(
                         "drop", session(), "main", pick(List.of("always", "none")), List.of(), List.of("A*"))));

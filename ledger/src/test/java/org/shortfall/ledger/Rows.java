@@ -13,9 +13,13 @@ import org.shortfall.model.rows.RowKind;
 /** A row written as {@code column=value} pairs. Times are in seconds. */
 record Rows(Map<String, String> cells) implements Fields {
     static Input of(RowKind kind, String pairs) {
-        return kind.read(new Rows(Arrays.stream(pairs.split(" ", -1))
+        return kind.read(fields(pairs));
+    }
+
+    static Rows fields(String pairs) {
+        return new Rows(Arrays.stream(pairs.split(" ", -1))
                 .map(pair -> pair.split("=", 2))
-                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]))));
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
     }
 
     static Input terms(String pairs) {

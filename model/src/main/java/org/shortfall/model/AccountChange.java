@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cash the opening cash, in USD
  * @param houseMultiplier see {@link Account}
+ * @param schedule the name of its {@link Schedule}, which must be loaded first, or {@link RiskTerms#NO_NAME}
  */
 public record AccountChange(
         String account,
         @Nullable Method method,
         @Nullable BigDecimal cash,
         @Added @Nullable Long houseMultiplier,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        @Added(since = Version.V6, dispensable = true) long statedAtNs,
+        @Added(since = Version.V6) @Nullable String schedule)
         implements Input.ForAccount, Stated<AccountChange> {
     public AccountChange {
         Limits.name("account", account);
+        Limits.name("schedule", Objects.requireNonNullElse(schedule, "-"));
         cash = cash == null ? null : Limits.amount("cash", cash);
         if (houseMultiplier != null) {
             Limits.houseMultiplier(houseMultiplier);
@@ -34,9 +37,22 @@ public record AccountChange(
         this(account, method, cash, houseMultiplier, UNDATED);
     }
 
+    public AccountChange(
+            String account,
+            @Nullable Method method,
+            @Nullable BigDecimal cash,
+            @Nullable Long houseMultiplier,
+            long statedAtNs) {
+        this(account, method, cash, houseMultiplier, statedAtNs, null);
+    }
+
+    public static AccountChange ofSchedule(String account, String schedule) {
+        return new AccountChange(account, null, null, null, UNDATED, schedule);
+    }
+
     @Override
     public AccountChange statedAt(long timeNs) {
-        return new AccountChange(account, method, cash, houseMultiplier, timeNs);
+        return new AccountChange(account, method, cash, houseMultiplier, timeNs, schedule);
     }
 
     /** Takes the account's present method, which for a new one is {@link Method#RULES}. */

@@ -44,6 +44,6 @@ public final class FirmOrder {
 
     /** Whether a firm-wide input may change the requirement of any account, whatever that holds. */
     public static boolean changesMarginRules(Input input) {
-        return input instanceof SpanPart part && part.isLast();
+        return input instanceof Schedule || (input instanceof SpanPart part && part.isLast());
     }
 }

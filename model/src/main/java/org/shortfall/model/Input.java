@@ -47,6 +47,7 @@ public sealed interface Input {
                     PriceRelease,
                     RevokeToken,
                     Scenarios,
+                    Schedule,
                     SessionDeclarations,
                     SessionProgress,
                     SessionReport,

@@ -50,6 +50,7 @@ public enum InputKind {
     REPORT_DETAILS("report-details", ReportDetails.class, V5, Role.FILLS),
     REVOKE_TOKEN("RevokeToken", RevokeToken.class, V1, Role.ADMIN),
     SCENARIOS("Scenarios", Scenarios.class, V1, Role.ADMIN),
+    SCHEDULE("schedule", Schedule.class, V6, Role.ADMIN),
     SESSION_DECLARATIONS("session-declarations", SessionDeclarations.class, V6, Role.ADMIN),
     SESSION_PROGRESS("session-progress", SessionProgress.class, V5, Role.ADMIN),
     SESSION_REPORT("session-report", SessionReport.class, V4, Role.ADMIN),

@@ -46,7 +46,7 @@ enum Harmless {
             (_, _) -> true),
     OF_AN_ACCOUNT(
             layout -> layout == RowKind.ACCOUNTS || layout == Balances.LAYOUT,
-            "name|method|housemultiplier",
+            "name|method|housemultiplier|schedule",
             (_, _) -> true),
     /** What {@code export} writes. In any other file, such a column may be the balance. */
     ANSWER(

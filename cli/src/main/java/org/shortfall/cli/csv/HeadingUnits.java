@@ -27,6 +27,7 @@ final class HeadingUnits {
 
     private static final Set<String> FIGURES = setOf("""
             quantity price amount cash plus minus new_quantity new_price new_shares old_shares strike multiplier house_multiplier
+            addon_above minimum_equity
             contract_margin spread_margin liquid_quantity underlying_price long_rate short_rate option_rate addon_rate move_down
             move_up max_move leverage offset volatility interest_rate yield down5 down4 down3 down2 down1 up1 up2 up3 up4 up5""");
 

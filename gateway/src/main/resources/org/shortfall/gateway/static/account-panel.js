@@ -58,6 +58,7 @@ export class AccountPanel {
     fill(byId("account-reasons"), reasons, () => element("li"), setText);
     byId("account-body").hidden = !answer && Boolean(problem);
     drawFigures(answer);
+    drawSchedule(answer && detail);
     this.#breakdown.draw(this.#tabs.current, Boolean(answer?.stale));
   }
 
@@ -101,6 +102,15 @@ function describeOverrides({ overridden, shard }, detail, overrides) {
 
 function describeTag({ time, shard, position, price_age_ms: ageMs }) {
   return `${zonedTime(time)} · shard ${shard} · position ${grouped(position)} · price age ${duration(ageMs)}`;
+}
+
+/** Both figures come from the breakdown, so that they are of one moment. */
+function drawSchedule(detail) {
+  const line = byId("account-schedule");
+  line.hidden = !detail?.schedule;
+  if (line.hidden) return;
+  const { schedule, requirement, regulatory_requirement: regulatory } = detail;
+  setText(line, `Schedule ${schedule}: house requirement ${money(requirement)}, regulatory ${money(regulatory)}`);
 }
 
 function drawFigures(answer) {

@@ -297,6 +297,41 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedules:
+    post:
+      operationId: setSchedules
+      summary: "Replace each house schedule that the rows name, whole. There is one result for each schedule (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 250000
+              items:
+                type: object
+                required: [schedule]
+                additionalProperties: false
+                properties:
+                  schedule: {type: string}
+                  instrument: {type: string}
+                  class: {type: string}
+                  label: {type: string}
+                  long_rate: {$ref: "#/components/schemas/Decimal"}
+                  short_rate: {$ref: "#/components/schemas/Decimal"}
+                  option_rate: {$ref: "#/components/schemas/Decimal"}
+                  move_down: {$ref: "#/components/schemas/Decimal"}
+                  move_up: {$ref: "#/components/schemas/Decimal"}
+                  addon_rate: {$ref: "#/components/schemas/Decimal"}
+                  addon_above: {$ref: "#/components/schemas/Decimal"}
+                  minimum_equity: {$ref: "#/components/schemas/Decimal"}
+                  stated_at: {type: string, format: date-time}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/span:
     post:
       operationId: loadSpanFile
@@ -1218,6 +1253,7 @@ components:
         method: {type: string, enum: [rules, portfolio]}
         cash: {$ref: "#/components/schemas/Decimal"}
         house_multiplier: {$ref: "#/components/schemas/Decimal"}
+        schedule: {type: string, description: "A house schedule that is loaded, or none"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}
         as_of: {type: string, format: date-time, description: "The cut-off of the account's opening"}
         complete: {type: boolean, default: false, description: "This call is the last part of the account's opening. Until one is, a new account that has opening cash, a cut-off or positions is half_loaded"}
@@ -1509,6 +1545,8 @@ components:
               message: {type: string}
               trusted_price: {$ref: "#/components/schemas/Decimal"}
               at_stake: {$ref: "#/components/schemas/Decimal"}
+        schedule: {type: [string, "null"], description: Its house schedule}
+        regulatory_requirement: {type: [string, "null"], description: "For an account with a schedule, the requirement without that or a house multiplier"}
         if_trusted: {description: Its figures with those marks at their trusted prices, oneOf: [{$ref: "#/components/schemas/Margin"}, {type: "null"}]}
         overridden_marks: {type: array, description: "The instruments that it uses at an operator's price. /v1/actions has their market prices.", items: {$ref: "#/components/schemas/Name"}}
         oldest_manual_price:

@@ -25,6 +25,7 @@ import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.OpeningBook;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadInstruments;
+import org.shortfall.harness.workload.WorkloadSchedules;
 import org.shortfall.model.Account;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
@@ -87,6 +88,9 @@ public final class BookLoader {
             meetOtherParts(client, "options");
             send(client, accounts.join().stream().map(account -> CutOff.ofOpening(account.account(), OPENED_NS)));
             send(client, accounts.join().stream());
+            WorkloadSchedules schedules = new WorkloadSchedules(workload);
+            send(client, schedules.inputs());
+            send(client, schedules.assignments(part::takes, Instant.now()));
             share(workload.accounts().count(), book::positions);
             meetOtherParts(client, "positions");
             send(client, accounts.join().stream().map(account -> LoadNotice.endOfOpening(account.account())));
@@ -99,7 +103,7 @@ public final class BookLoader {
         try (ShortfallClient client = ShortfallClient.open(options)) {
             if (!isLoaded(client)) {
                 throw new InvalidInputException(
-                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide, --tidy, --vectors, --long-chains and --grouped-stocks");
+                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide, --tidy, --vectors, --long-chains, --grouped-stocks and --schedules");
             }
         }
     }

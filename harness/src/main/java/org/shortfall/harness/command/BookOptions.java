@@ -53,13 +53,16 @@ final class BookOptions {
     @Option(names = "--grouped-stocks", description = "Put every stock in a group, within which gains offset losses.")
     private boolean groupedStocks;
 
+    @Option(names = "--schedules", description = "Put a fifth of the accounts on fifty house schedules.")
+    private boolean schedules;
+
     enum Vectors {
         STOCKS,
         NONE
     }
 
     BookShape shape() {
-        MarketShape market = new MarketShape(vectors == Vectors.NONE, longChains, groupedStocks);
+        MarketShape market = new MarketShape(vectors == Vectors.NONE, longChains, groupedStocks, schedules);
         return new BookShape(
                 scale, seed, wide, !tidy, (int) Limits.whole("--share", share, 1, Integer.MAX_VALUE), market);
     }

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.ClassGroups;
 import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
@@ -29,6 +30,7 @@ import org.shortfall.model.Version;
 public final class Valuer implements Market {
     private final Workload workload;
     private final TermsDay day;
+    private final WorkloadSchedules schedules;
     private final MarkedTerms[] listings;
     private final RiskVector[] vectors;
     private final ClassGroups groups = new ClassGroups();
@@ -54,6 +56,7 @@ public final class Valuer implements Market {
     public Valuer(Workload workload, IntToLongFunction markCents, List<String> definedInOrder, TermsDay day) {
         this.workload = workload;
         this.day = day;
+        schedules = new WorkloadSchedules(workload);
         WorkloadInstruments instruments = workload.instruments();
         indexes = indexesById(instruments, definedInOrder);
         ids = new int[indexes.length];
@@ -109,6 +112,11 @@ public final class Valuer implements Market {
         return (int) ListedMarket.TODAY.toEpochDay();
     }
 
+    @Override
+    public Map<String, HouseSchedule> schedules() {
+        return schedules.byName();
+    }
+
     /** A vector is loaded at the opening prices. Where it does not stand, the option is priced at these marks. */
     private RiskVector vectorOf(int option) {
         int underlying = listings[option].terms().underlying();
@@ -148,7 +156,8 @@ public final class Valuer implements Market {
             }
         }
         Holdings holdings = new Holdings(workload.accounts().method(account), false, Map.of(Terms.USD, balance), lots)
-                .withHouseMultiplier(day.houseMultiplier(account));
+                .withHouseMultiplier(day.houseMultiplier(account))
+                .withSchedule(schedules.of(account));
         return Reference.value(holdings, this).margin();
     }
 

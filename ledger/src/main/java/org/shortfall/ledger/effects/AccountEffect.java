@@ -38,6 +38,13 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    record OnSchedule(@Nullable String name) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.setSchedule(account, name);
+        }
+    }
+
     record HouseMultiplier(long multiplier) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {

@@ -17,6 +17,7 @@ import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.margin.accounts.TakenBreak;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.engine.SharedDoubts;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
@@ -54,6 +55,13 @@ public sealed interface BookEffect extends Effect {
         @Override
         public void applyTo(Book book) {
             book.setDate(day);
+        }
+    }
+
+    record NewSchedules(Map<String, HouseSchedule> all) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setSchedules(all);
         }
     }
 

@@ -24,6 +24,7 @@ public enum Part {
     FEED_NAMES(6),
     SPAN_FILES(247),
     INSTRUMENTS(7),
+    SCHEDULES(248),
     ADJUSTMENTS(30),
     EXPIRED_INSTRUMENTS(121),
     SPLITS(31),

@@ -25,7 +25,7 @@ import org.shortfall.model.Reason;
  *
  * <pre>
  * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house, 64 accruals,
- *            128 ties), [house multiplier], count, balance..., count, lot..., [count, past...], [provenance], [count, accrual...],
+ *            128 ties), [house multiplier], [schedule], count, balance..., count, lot..., [count, past...], [provenance], [count, accrual...],
  *            [count, tie...]
  * tie      = instrument, cause
  * accrual  = ex time, instrument, big with all the decimals of cash
@@ -52,6 +52,7 @@ public final class AccountCodec {
     private static final int PAST = 4;
     private static final int FRACTIONS = 8;
     private static final int PROVENANCE = 16;
+    private static final int SCHEDULE = 1024;
     private static final int HOUSE = 32;
     private static final int ACCRUALS = 64;
     private static final int TIES = 128;
@@ -77,6 +78,7 @@ public final class AccountCodec {
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
                 | (account.provenance().doubts().isEmpty() ? 0 : DOUBTS)
                 | (account.provenance().takenBreaks.isEmpty() ? 0 : TAKEN_BREAKS)
+                | (account.schedule == null ? 0 : SCHEDULE)
                 | (fractions ? FRACTIONS : 0)
                 | (account.provenance().isEmptyButForAccruals() ? 0 : PROVENANCE)
                 | (account.provenance().accruals.isEmpty() ? 0 : ACCRUALS)
@@ -84,6 +86,9 @@ public final class AccountCodec {
                 | (account.provenance().pastLots.isEmpty() ? 0 : PAST));
         if (account.houseMultiplier != Decimals.ONE) {
             put(account.houseMultiplier);
+        }
+        if (account.schedule != null) {
+            putBytes(account.schedule.getBytes(StandardCharsets.UTF_8));
         }
         List<Integer> currencies = account.currencies();
         put(currencies.size());
@@ -258,6 +263,9 @@ public final class AccountCodec {
         AccountState account = new AccountState((flags & PORTFOLIO) != 0 ? Method.PORTFOLIO : Method.RULES);
         account.incomplete = (flags & INCOMPLETE) != 0;
         account.houseMultiplier = (flags & HOUSE) == 0 ? Decimals.ONE : get(in);
+        if ((flags & SCHEDULE) != 0) {
+            account.schedule = getText(in);
+        }
         for (long left = get(in); left > 0; left--) {
             account.cash(Math.toIntExact(get(in) - 1)).add(getBig(in, cashPlaces(fractions)));
         }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Terms;
@@ -22,6 +23,7 @@ public final class AccountState {
     public final Lots lots;
     public Method method;
     public long houseMultiplier = Decimals.ONE;
+    public @Nullable String schedule;
     public boolean incomplete;
 
     private final Balance usd = new Balance();
@@ -51,6 +53,7 @@ public final class AccountState {
         hasLentProvenance = true;
         copy.incomplete = incomplete;
         copy.houseMultiplier = houseMultiplier;
+        copy.schedule = schedule;
         copy.usd.set(usd);
         foreign.forEach((currency, balance) -> copy.cash(currency).set(balance));
         ties.forEach(tie -> copy.tiesToChange().add(tie));
@@ -120,6 +123,6 @@ public final class AccountState {
         for (int currency : currencies()) {
             cash.put(currency, cash(currency).amount());
         }
-        return new Holdings(method, incomplete, cash, held, List.of(), houseMultiplier, List.copyOf(ties));
+        return new Holdings(method, incomplete, cash, held, List.of(), houseMultiplier, List.copyOf(ties), schedule);
     }
 }

@@ -1,6 +1,8 @@
 package org.shortfall.margin.accounts;
 
 import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.Mixed;
 import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
@@ -52,6 +54,13 @@ public final class Bookkeeper {
     public void setMethod(int account, Method method) {
         if (method != accounts.get(account).method) {
             accounts.toChange(account).method = method;
+            listener.accountReplaced(account);
+        }
+    }
+
+    public void setSchedule(int account, @Nullable String schedule) {
+        if (!Objects.equals(schedule, accounts.get(account).schedule)) {
+            accounts.toChange(account).schedule = schedule;
             listener.accountReplaced(account);
         }
     }

@@ -59,7 +59,12 @@ public record AccountExcerpt(
                 .forEach(each -> sums.merge(each.currency(), each, Breakdown.Currency::plus));
         Margin flags = actual.margin();
         return new Valuation(
-                Rules.margin(sums.values(), part.houseMultiplier(), flags.incomplete(), flags.overridden())
+                Rules.margin(
+                                sums.values(),
+                                part.houseMultiplier(),
+                                market.schedule(part.schedule()),
+                                flags.incomplete(),
+                                flags.overridden())
                         .withReasons(flags.reasons()),
                 after.valuation().feedMask(),
                 after.valuation().staleReasons());

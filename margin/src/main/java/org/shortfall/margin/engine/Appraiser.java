@@ -85,7 +85,8 @@ public final class Appraiser {
         }
 
         Margin margin() {
-            isPlain = market.version().has(RuleChange.CLASSES_AND_GROUPS);
+            isPlain = market.version().has(RuleChange.CLASSES_AND_GROUPS)
+                    && !market.schedule(account.schedule).hasRows();
             account.lots.forEach((instrument, book, _, quantity) -> {
                 if (quantity != 0 && market.isBySpan(instrument)) {
                     leftOver.add(new Lot(instrument, book, account.lots.exact(instrument, book, quantity)));
@@ -102,7 +103,8 @@ public final class Appraiser {
             SortedMap<Integer, Breakdown.Currency> currencies = new TreeMap<>();
             Reference.explain(rest, market).currencies().forEach(each -> currencies.put(each.currency(), each));
             sums.forEach(each -> currencies.merge(each.currency, totalsOf(each), Breakdown.Currency::plus));
-            return Rules.margin(currencies.values(), account.houseMultiplier, false, false);
+            return Rules.margin(
+                    currencies.values(), account.houseMultiplier, market.schedule(account.schedule), false, false);
         }
 
         private void sumNettings() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.ListedMarket;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
@@ -21,10 +22,12 @@ final class MarketExcerpt implements ListedMarket {
     private final Map<Integer, Membership> groups = new HashMap<>();
     private final Version version;
     private final int today;
+    private final Map<String, HouseSchedule> schedules;
 
     MarketExcerpt(Market source) {
         version = source.version();
         today = source.today();
+        schedules = source.schedules();
     }
 
     /** Copies the instrument, if it is defined, with its underlying and its currency. */
@@ -85,5 +88,10 @@ final class MarketExcerpt implements ListedMarket {
 
     private Copied get(int instrument) {
         return Objects.requireNonNull(copied.get(instrument), "the excerpt lacks an instrument");
+    }
+
+    @Override
+    public Map<String, HouseSchedule> schedules() {
+        return schedules;
     }
 }

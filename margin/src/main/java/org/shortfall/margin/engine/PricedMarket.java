@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.ClassCharge;
 import org.shortfall.margin.rules.DollarFloors;
 import org.shortfall.margin.rules.FuturesScan;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.Maintenance;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
@@ -183,5 +184,10 @@ final class PricedMarket implements Market {
     @Override
     public int today() {
         return source.today();
+    }
+
+    @Override
+    public Map<String, HouseSchedule> schedules() {
+        return source.schedules();
     }
 }

@@ -23,6 +23,7 @@ final class TermChanges {
         if (!engine.followsAnyone()) {
             return;
         }
+        engine.nets.termsWillChange(instrument);
         Terms old = instruments.isDefined(instrument) ? instruments.terms(instrument) : null;
         if (old == null) {
             engine.waiting.cover(instrument);
@@ -66,6 +67,8 @@ final class TermChanges {
                 && Objects.equals(one.deliverable(), other.deliverable())
                 && one.expiryOrder() == other.expiryOrder()
                 && one.feed() == other.feed()
+                && one.rates().leverage() == other.rates().leverage()
+                && Objects.equals(one.risk().label(), other.risk().label())
                 && Objects.equals(one.risk().span(), other.risk().span())
                 && one.risk().riskClass() == other.risk().riskClass()
                 && one.risk().spreadMargin() == other.risk().spreadMargin();

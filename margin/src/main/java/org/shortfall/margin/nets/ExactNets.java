@@ -99,6 +99,11 @@ final class ExactNets {
         }
     }
 
+    /** By instrument. It is not a copy. */
+    Map<Integer, BigDecimal> unitsOf(long key) {
+        return requireNonNull(nets.get(key)).units;
+    }
+
     BigDecimal unitsOf(long key, int instrument) {
         return requireNonNull(nets.get(key)).units.getOrDefault(instrument, ZERO);
     }

@@ -139,6 +139,27 @@ final class NetStore {
         return BigDecimal.valueOf(legs.unitsOf(instrument));
     }
 
+    /** Reads a net into the legs, unless it has a fraction or is exact. Returns whether it did. */
+    boolean readIfWhole(long key) {
+        long place = index.get(key);
+        if (Place.isWhole(place)) {
+            read(place);
+        }
+        return Place.isWhole(place);
+    }
+
+    /** A copy of the units of a net of any form, by instrument. */
+    Map<Integer, BigDecimal> unitsOf(long key) {
+        long place = index.get(key);
+        if (readIfWhole(key)) {
+            return legsInDecimals();
+        }
+        return new TreeMap<>(
+                Place.form(place) == Place.EXACT
+                        ? exact.unitsOf(key)
+                        : Map.of(instrumentOfList(place), holders.fractionalUnits(place)));
+    }
+
     /** Makes an exact net of a record that a round has left out of the totals. */
     void setAside(long key) {
         long place = index.get(key);

@@ -49,6 +49,11 @@ public final class Totals {
     /** A bit for each of those, and for the sleeves of their exempt cells. Their own two cells don't give their excess. */
     private long[] judgedApart = new long[0];
 
+    /** For each sleeve that has one, the least requirement in cents. */
+    private long[] minimums = {};
+
+    private final BitSet withMinimum = new BitSet();
+
     private int[] accounts = new int[0];
     /** A bit for each sleeve whose account the last sweep found in shortfall. */
     private long[] inShortfall = new long[0];
@@ -115,6 +120,7 @@ public final class Totals {
     public void close(int sleeve) {
 
         setHasExempt(sleeve, false);
+        withMinimum.clear(sleeve);
         put(equityCell(sleeve), BigInteger.ZERO);
         put(requirementCell(sleeve), BigInteger.ZERO);
         parts = Parts.set(parts, equityCell(sleeve), 0);
@@ -131,6 +137,8 @@ public final class Totals {
         copy.parts = parts == null ? null : parts.clone();
         copy.spilled.putAll(spilled);
         copy.wideSleeves.or(wideSleeves);
+        copy.minimums = minimums.clone();
+        copy.withMinimum.or(withMinimum);
         copy.withExempt.or(withExempt);
         copy.exemptCells = Arrays.copyOf(exemptCells, withExempt.length());
         copy.houseRates = Arrays.copyOf(houseRates, withExempt.length());
@@ -247,6 +255,19 @@ public final class Totals {
 
     /** With any house charge, rounded up, and no less than zero. */
     public long requirementCents(int sleeve) {
+        return withMinimum.get(sleeve) ? Math.max(minimums[sleeve], chargedCents(sleeve)) : chargedCents(sleeve);
+    }
+
+    /** For an account's sleeve of dollars, as it opens. */
+    public void setMinimumCents(int sleeve, long cents) {
+        if (cents > 0) {
+            minimums = sleeve < minimums.length ? minimums : Arrays.copyOf(minimums, accounts.length);
+            minimums[sleeve] = cents;
+            withMinimum.set(sleeve);
+        }
+    }
+
+    private long chargedCents(int sleeve) {
         int cell = requirementCell(sleeve);
         long more = hasExempt(sleeve) ? houseCharge(sleeve) : Long.signum(Parts.get(parts, cell));
         return (Math.max(0, cells[cell] + more) + PER_CENT - 1) / PER_CENT;
@@ -294,6 +315,11 @@ public final class Totals {
         }
         for (int sleeve = withExempt.nextSetBit(0); sleeve >= 0; sleeve = withExempt.nextSetBit(sleeve + 1)) {
             if (mayHaveLeftItsSide(sleeve, sinceLastSweep && (inShortfall[sleeve / Long.SIZE] >>> sleeve & 1) != 0)) {
+                doubtful.set(accounts[sleeve]);
+            }
+        }
+        for (int sleeve = withMinimum.nextSetBit(0); sleeve >= 0; sleeve = withMinimum.nextSetBit(sleeve + 1)) {
+            if (equityCents(sleeve) < minimums[sleeve]) {
                 doubtful.set(accounts[sleeve]);
             }
         }

@@ -1,7 +1,9 @@
 package org.shortfall.margin.rules;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.shortfall.margin.span.SpanCharge;
 import org.shortfall.model.Decimals;
 
@@ -21,7 +23,25 @@ public record Breakdown(
         List<GroupCharge> groups,
         List<FuturesScan> scans,
         List<SpanCharge> spans,
+        List<Surcharge> surcharges,
         List<Currency> currencies) {
+
+    /** The requirement without the account's schedule or house multiplier. */
+    public BigDecimal regulatoryRequirement() {
+        Map<Integer, BigDecimal> added = new HashMap<>();
+        surcharges.forEach(each -> added.merge(each.currency(), each.amount(), BigDecimal::add));
+        List<Currency> plain = currencies.stream()
+                .map(each -> new Currency(
+                        each.currency,
+                        each.cash,
+                        each.equity,
+                        each.requirement.subtract(added.getOrDefault(each.currency, BigDecimal.ZERO)),
+                        each.usdPerUnit,
+                        each.addOnRate))
+                .toList();
+        return Rules.margin(plain, Decimals.ONE, HouseSchedule.NONE, false, false)
+                .requirement();
+    }
 
     /**
      * An instrument, netted over the books.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
@@ -25,33 +26,38 @@ public record Holdings(
         List<Lot> lots,
         List<Reason> doubts,
         long houseMultiplier,
-        List<Tie> ties) {
+        List<Tie> ties,
+        @Nullable String schedule) {
     public Holdings(Method method, boolean incomplete, Map<Integer, BigDecimal> cash, List<Lot> lots) {
         this(method, incomplete, cash, lots, List.of());
     }
 
     public Holdings(
             Method method, boolean incomplete, Map<Integer, BigDecimal> cash, List<Lot> lots, List<Reason> doubts) {
-        this(method, incomplete, cash, lots, doubts, Decimals.ONE, List.of());
+        this(method, incomplete, cash, lots, doubts, Decimals.ONE, List.of(), null);
     }
 
     public Holdings withHouseMultiplier(long multiplier) {
-        return new Holdings(method, incomplete, cash, lots, doubts, multiplier, ties);
+        return new Holdings(method, incomplete, cash, lots, doubts, multiplier, ties, schedule);
+    }
+
+    public Holdings withSchedule(@Nullable String name) {
+        return new Holdings(method, incomplete, cash, lots, doubts, houseMultiplier, ties, name);
     }
 
     public Holdings withDoubts(List<Reason> reasons) {
-        return new Holdings(method, incomplete, cash, lots, reasons, houseMultiplier, ties);
+        return new Holdings(method, incomplete, cash, lots, reasons, houseMultiplier, ties, schedule);
     }
 
     public Holdings withTies(List<Tie> inOrder) {
-        return new Holdings(method, incomplete, cash, lots, doubts, houseMultiplier, inOrder);
+        return new Holdings(method, incomplete, cash, lots, doubts, houseMultiplier, inOrder, schedule);
     }
 
     /** The account after a deposit, or a withdrawal if {@code amount} is negative. */
     public Holdings withCash(int currency, BigDecimal amount) {
         Map<Integer, BigDecimal> newCash = new TreeMap<>(cash);
         newCash.merge(currency, amount, BigDecimal::add);
-        return new Holdings(method, incomplete, newCash, lots, doubts, houseMultiplier, ties);
+        return new Holdings(method, incomplete, newCash, lots, doubts, houseMultiplier, ties, schedule);
     }
 
     /** The account after a trade in {@code instrument}, which has these {@code terms}. */
@@ -60,7 +66,7 @@ public record Holdings(
         List<Lot> newLots = new ArrayList<>(lots);
         newLots.add(traded);
         BigDecimal cost = Rules.times(Rules.units(terms, traded.quantity()), price);
-        return new Holdings(method, incomplete, cash, newLots, doubts, houseMultiplier, ties)
+        return new Holdings(method, incomplete, cash, newLots, doubts, houseMultiplier, ties, schedule)
                 .withCash(terms.currency(), cost.negate());
     }
 }

@@ -1,7 +1,9 @@
 package org.shortfall.margin.rules;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
@@ -40,6 +42,20 @@ public interface Market {
     /** What the option gains under stress, from version 2. A market that keeps no vectors prices it at its present marks. */
     default RiskVector vector(int option) {
         return new RiskVector.Modelled(Anchor.of(this, option));
+    }
+
+    /** The house schedules, by name. */
+    default Map<String, HouseSchedule> schedules() {
+        return Map.of();
+    }
+
+    /** {@link HouseSchedule#NONE} for an account that names none. */
+    default HouseSchedule schedule(@Nullable String name) {
+        return name == null ? HouseSchedule.NONE : schedules().getOrDefault(name, HouseSchedule.NONE);
+    }
+
+    default long usdPerUnit(int currency) {
+        return currency == Terms.USD ? Decimals.ONE : listing(currency).mark();
     }
 
     /** Whose rules apply. */

@@ -77,17 +77,22 @@ public final class Reference {
 
         SpanPortfolio.Result span = bySpan.margin();
         span.charges().forEach(each -> charge(each.currency(), each.charge(), each.exempt()));
+        HouseSchedule schedule = market.schedule(holdings.schedule());
+        List<Surcharge> surcharges = Surcharges.of(holdings.method(), positions, schedule, market);
+        surcharges.forEach(each -> charge(each.currency(), each.amount(), ZERO));
         List<Breakdown.Currency> converted = new ArrayList<>();
         currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
 
-        Margin margin = Rules.margin(converted, holdings.houseMultiplier(), holdings.incomplete(), overridden);
+        Margin margin =
+                Rules.margin(converted, holdings.houseMultiplier(), schedule, holdings.incomplete(), overridden);
         List<Reason> own = Reason.join(
                 Reason.join(holdings.doubts(), span.reasons()), Tie.reasons(holdings.ties(), market::doubts));
         Valuation valuation = new Valuation(margin, feedMask)
                 .withReasons(
                         reasons(own, Reason.Flag.INCOMPLETE),
                         Reason.join(reasons(List.of(), Reason.Flag.STALE), reasons(List.of(), Reason.Flag.NOTE)));
-        return new Breakdown(valuation, positions, byRules, classes, groups, scans, span.charges(), converted);
+        return new Breakdown(
+                valuation, positions, byRules, classes, groups, scans, span.charges(), surcharges, converted);
     }
 
     private Map<Integer, List<Lot>> lotsByInstrument() {
@@ -112,7 +117,7 @@ public final class Reference {
         Terms terms = listing.terms();
         BigDecimal units = Rules.units(terms, quantity);
         BigDecimal value = Rules.times(units, listing.mark());
-        BigDecimal concentration = concentration(listing, units);
+        BigDecimal concentration = Rules.concentration(terms, units, listing.mark());
         if (terms.kind().isOption()) {
             Terms underlying = use(terms.underlying()).terms();
             if (Stresses.usesVector(holdings.method(), underlying) && !terms.isBySpan()) {
@@ -144,14 +149,6 @@ public final class Reference {
         CurrencyTotals totals = totalsIn(currency);
         totals.requirement = totals.requirement.add(amount);
         totals.exempt = totals.exempt.add(exempt);
-    }
-
-    private static BigDecimal concentration(MarkedTerms listing, BigDecimal units) {
-        BigDecimal beyond =
-                units.abs().subtract(BigDecimal.valueOf(listing.terms().liquidQuantity()));
-        return beyond.signum() > 0
-                ? Rules.times(beyond, Rules.concentrationCharge(listing.terms(), listing.mark()))
-                : ZERO;
     }
 
     private Breakdown.Currency convert(int currency, CurrencyTotals totals) {

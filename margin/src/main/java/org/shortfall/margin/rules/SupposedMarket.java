@@ -1,6 +1,7 @@
 package org.shortfall.margin.rules;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
@@ -33,5 +34,10 @@ public interface SupposedMarket extends Market {
     @Override
     default int today() {
         return real().today();
+    }
+
+    @Override
+    default Map<String, HouseSchedule> schedules() {
+        return real().schedules();
     }
 }

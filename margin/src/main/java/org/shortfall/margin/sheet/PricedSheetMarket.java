@@ -24,7 +24,7 @@ record PricedSheetMarket(Sheet sheet, SheetMarket market) implements Market {
         long[] gains =
                 Arrays.copyOfRange(sheet.rows(), row, row + (isScanned ? FuturesScan.SCENARIOS : Scenarios.POINTS));
         if (!isScanned && market.isInverse(option)) {
-            RowWriter.reversePoints(gains, 0);
+            Rows.reversePoints(gains, 0);
         }
         return new RiskVector.Supplied(Gains.owning(gains), market.mark(catalogue.head(option)));
     }

@@ -104,7 +104,7 @@ final class RowWriter {
             int row = Sheet.firstCellOf(stock) + Rows.RULES_ROW;
             Rules.stockGains(rates, mark, rows, row);
             if (Entry.has(entry, Entry.INVERSE)) {
-                reversePoints(rows, row);
+                Rows.reversePoints(rows, row);
             }
             rows[row + Rows.VALUE] = mark;
             rows[row + Rows.IS_STOCK] = 1;
@@ -282,7 +282,7 @@ final class RowWriter {
     private void finishGains(long entry) {
         boolean isScanned = Entry.has(entry, Entry.HEAD_IS_FUTURE);
         if (Entry.has(entry, Entry.INVERSE) && !isScanned) {
-            reversePoints(rows, stressRow(entry));
+            Rows.reversePoints(rows, stressRow(entry));
         }
         rows[Sheet.firstCellOf(Entry.instrument(entry)) + LARGEST_GAIN] =
                 isScanned ? largest(stressRow(entry), SCENARIOS) : largest(stressRow(entry), POINTS);
@@ -319,13 +319,5 @@ final class RowWriter {
         largestFigure |= Math.abs(value) | Math.abs(charge);
         cells[at] = value;
         cells[at + 1] = charge;
-    }
-
-    static void reversePoints(long[] cells, int from) {
-        for (int low = from, high = from + POINTS - 1; low < high; low++, high--) {
-            long gain = cells[low];
-            cells[low] = cells[high];
-            cells[high] = gain;
-        }
     }
 }

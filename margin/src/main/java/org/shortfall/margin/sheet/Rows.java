@@ -1,5 +1,7 @@
 package org.shortfall.margin.sheet;
 
+import org.shortfall.model.Scenarios;
+
 /**
  * The layout of the sheet's rows. A row gives the figures for one unit of an instrument, in hundred-millionths of its currency. A
  * charge is what the unit adds to the requirement. Every row starts on a cache line, and the sheet starts with {@link #SCAN_ROW} zeros.
@@ -62,5 +64,14 @@ public final class Rows {
     /** Sums whose units times magnitudes add up to this are smaller than the result. */
     public static long sizeOf(long magnitude) {
         return magnitude << 31;
+    }
+
+    /** Puts an inverse fund's gains in its class's order, or back. */
+    public static void reversePoints(long[] cells, int from) {
+        for (int low = from, high = from + Scenarios.POINTS - 1; low < high; low++, high--) {
+            long gain = cells[low];
+            cells[low] = cells[high];
+            cells[high] = gain;
+        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.shortfall.margin.rules.ClassGroups;
 import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
@@ -39,6 +40,7 @@ final class PlainBook implements Market {
     final Map<Integer, RiskVector> vectors = new HashMap<>();
     Version version = Version.V1;
     int today = NO_DATE;
+    Map<String, HouseSchedule> schedules = Map.of();
 
     final List<InstrumentReason> doubts = new ArrayList<>();
     final Set<InstrumentReason> tiedDoubts = new HashSet<>();
@@ -49,6 +51,7 @@ final class PlainBook implements Market {
         Method method = Method.RULES;
         boolean incomplete;
         long houseMultiplier = Decimals.ONE;
+        String schedule;
         List<Reason> doubts = List.of();
         final Set<Tie> ties = new TreeSet<>();
 
@@ -93,6 +96,7 @@ final class PlainBook implements Market {
             held.removeIf(lot -> lot.quantity().signum() == 0);
             return new Holdings(method, incomplete, cash, held)
                     .withHouseMultiplier(houseMultiplier)
+                    .withSchedule(schedule)
                     .withTies(List.copyOf(ties));
         }
     }
@@ -170,5 +174,10 @@ final class PlainBook implements Market {
 
     void setMark(int instrument, long mark) {
         listings.put(instrument, listing(instrument).withMark(mark));
+    }
+
+    @Override
+    public Map<String, HouseSchedule> schedules() {
+        return schedules;
     }
 }

@@ -91,7 +91,8 @@ record RandomWhatIfs(Book book, PlainBook plain, int instruments, Random random)
                         lots,
                         held.doubts(),
                         held.houseMultiplier(),
-                        held.ties())
+                        held.ties(),
+                        held.schedule())
                 .withCash(Terms.USD, new BigDecimal("-12.345"));
     }
 

@@ -21,6 +21,19 @@ class SharedSheetTest {
                 .run(300);
     }
 
+    @Property(tries = 40, seed = "15", shrinking = ShrinkingMode.OFF)
+    void spanFilesAndHouseSchedules(@ForAll long seed) {
+        new RandomDay(team(seed, false), seed, 9, 12, 8, 0.02, 0.05)
+                .withSpanFiles()
+                .withSchedules()
+                .withBursts()
+                .run(300);
+        RandomDay.ofChains(team(seed, true), seed, 9, 24, 8, 0)
+                .withSchedules()
+                .withNewGroupsAndMultipliers()
+                .run(200);
+    }
+
     @Property(tries = 150, seed = "5", shrinking = ShrinkingMode.OFF)
     void valuesAtTheLimits(@ForAll long seed) {
         new RandomDay(team(seed, false), seed, 4, 40, 60, 0.03, 0).run(200);

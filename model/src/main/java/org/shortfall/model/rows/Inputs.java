@@ -85,7 +85,8 @@ final class Inputs {
                 stated(row, "method", column -> row.choice(column, Method.values())),
                 stated(row, "cash", row::amount),
                 stated(row, "house_multiplier", column -> row.rate(column, 0)),
-                row.statedAtNs());
+                row.statedAtNs(),
+                stated(row, "schedule", row::name));
     }
 
     static OpeningPosition position(Fields row) {
@@ -148,7 +149,7 @@ final class Inputs {
         return tick.goodUntil(row.goodUntilNs());
     }
 
-    private static <T> @Nullable T stated(Fields row, String column, Function<String, T> read) {
+    static <T> @Nullable T stated(Fields row, String column, Function<String, T> read) {
         return row.has(column) ? read.apply(column) : null;
     }
 }

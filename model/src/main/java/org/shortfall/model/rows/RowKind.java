@@ -18,7 +18,7 @@ public enum RowKind implements Layout {
             Inputs::scenarios,
             "instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5",
             "underlying_price stated_at"),
-    ACCOUNTS(Inputs::account, "account", "method cash house_multiplier stated_at complete"),
+    ACCOUNTS(Inputs::account, "account", "method cash house_multiplier schedule stated_at complete"),
     POSITIONS(Inputs::position, "account instrument quantity", "book side price complete"),
     FILLS(Inputs::fill, "source sequence account instrument quantity price", "book time side"),
     BUSTS(

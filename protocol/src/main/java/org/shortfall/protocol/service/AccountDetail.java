@@ -6,11 +6,13 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Added;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Version;
 
 /**
  * What an account's answer is made of. Amounts are in the currency named beside them.
@@ -22,6 +24,8 @@ import org.shortfall.model.Tag;
  * @param overriddenMarks the instruments, of those that it uses, at which an operator's price stands in
  * @param stakes the largest of the suspect marks that it uses, as many as a page has
  * @param ifTrusted its figures with those marks at their trusted prices; null if it uses none
+ * @param schedule the name of the account's house schedule, or null
+ * @param regulatoryRequirement its requirement without that schedule or a house multiplier; null if it has no schedule
  */
 public record AccountDetail(
         Answer answer,
@@ -36,9 +40,11 @@ public record AccountDetail(
         @Nullable ManualPrice oldestManualPrice,
         List<String> overriddenMarks,
         List<Stake> stakes,
-        @Nullable Margin ifTrusted)
+        @Nullable Margin ifTrusted,
+        @Added(since = Version.V6) @Nullable String schedule,
+        @Added(since = Version.V6) @Nullable BigDecimal regulatoryRequirement)
         implements Valued {
-    /** For an account that uses no override. */
+    /** For an account that uses no override and has no schedule. */
     public AccountDetail(
             Answer answer,
             Method method,
@@ -65,7 +71,9 @@ public record AccountDetail(
                 oldestManualPrice,
                 List.of(),
                 stakes,
-                ifTrusted);
+                ifTrusted,
+                null,
+                null);
     }
 
     @Override
@@ -88,7 +96,9 @@ public record AccountDetail(
                 oldestManualPrice,
                 overriddenMarks,
                 stakes,
-                ifTrusted);
+                ifTrusted,
+                schedule,
+                regulatoryRequirement);
     }
 
     /** When a price was set by hand. An opening price has no time. */

@@ -89,7 +89,9 @@ final class AccountDetails {
                 oldestManualPrice(),
                 overriddenMarks(),
                 stakes.stream().limit(Math.max(0, query.limit())).toList(),
-                ifTrusted);
+                ifTrusted,
+                holdings.schedule(),
+                holdings.schedule() == null ? null : breakdown.regulatoryRequirement());
     }
 
     private List<AccountDetail.Stake> stakes(TrustedMarket trusted) {

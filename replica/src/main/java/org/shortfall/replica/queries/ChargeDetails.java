@@ -18,10 +18,13 @@ import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.ClassCharge;
 import org.shortfall.margin.rules.FuturesScan;
 import org.shortfall.margin.rules.GroupCharge;
+import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.HouseTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.StrategyCharge;
 import org.shortfall.margin.rules.StressedLeg;
+import org.shortfall.margin.rules.Surcharge;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.margin.span.SpanCharge;
 import org.shortfall.margin.span.SpanContract;
@@ -40,6 +43,7 @@ final class ChargeDetails {
     private final NameTables names;
     private final Market market;
     private final long houseMultiplier;
+    private final @Nullable String schedule;
     private final int legsShown;
 
     /** Most of a large account's charges are never shown, so each is described only on demand. */
@@ -51,7 +55,9 @@ final class ChargeDetails {
     ChargeDetails(AccountCopy copy, int limit) {
         names = copy.names();
         market = copy.market();
-        houseMultiplier = copy.holdings().houseMultiplier();
+        Holdings holdings = copy.holdings();
+        houseMultiplier = holdings.houseMultiplier();
+        schedule = holdings.schedule();
         legsShown = Math.max(limit, LEAST_LEGS_SHOWN);
     }
 
@@ -78,6 +84,7 @@ final class ChargeDetails {
         breakdown
                 .positions()
                 .forEach(each -> visitor.charge(each.concentration(), each.currency(), () -> concentration(each)));
+        breakdown.surcharges().forEach(each -> visitor.charge(each.amount(), each.currency(), () -> surcharge(each)));
         BigDecimal house = ZERO;
         BigDecimal total = ZERO;
         for (Breakdown.Currency each : breakdown.currencies()) {
@@ -94,6 +101,38 @@ final class ChargeDetails {
                 total.add(house).negate().max(ZERO),
                 "a requirement is never below zero",
                 visitor);
+        BigDecimal minimum = market.schedule(schedule).minimumEquity();
+        ofAccount(
+                account,
+                "minimum equity",
+                minimum.subtract(total.add(house).max(ZERO)).max(ZERO),
+                "schedule %s requires at least %s".formatted(schedule, money(minimum)),
+                visitor);
+    }
+
+    private Charge surcharge(Surcharge surcharge) {
+        String working = "the class's worst loss at its moves, less that at the regulatory moves";
+        if (surcharge.basis() != Surcharge.Basis.MOVES) {
+            Terms terms = market.listing(surcharge.subject()).terms();
+            HouseTerms house = market.schedule(schedule).termsOf(surcharge.subject(), terms);
+            working = surcharge.basis() == Surcharge.Basis.RATES
+                    ? withRates(
+                            "the charge at long_rate, short_rate and option_rate, less the regulatory charge",
+                            house.raise(terms.rates()))
+                    : String.format(
+                            Locale.ROOT,
+                            "addon_rate %s x the value beyond USD %,d, less any add-on of the stock's own",
+                            Decimals.format(house.addonRate()),
+                            house.addonAbove());
+        }
+        return charge(
+                name(surcharge.subject()),
+                "house schedule",
+                surcharge.amount(),
+                surcharge.currency(),
+                null,
+                schedule + ": " + working,
+                List.of());
     }
 
     private void ofAccount(String account, String rule, BigDecimal amount, String working, Visitor visitor) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.ClearedIds;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -18,11 +19,12 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
 import org.shortfall.protocol.ByteReader;
 
-/** Which accounts are defined, with their methods and house multipliers. */
+/** Which accounts are defined, with their methods, house multipliers and schedules. */
 public final class Accounts implements Section {
     // The stored flags of an account.
     private static final int ON_PORTFOLIO = 1;
     private static final int HAS_MULTIPLIER = 2;
+    private static final int HAS_SCHEDULE = 4;
 
     public final ClearedIds cleared = new ClearedIds();
 
@@ -34,6 +36,8 @@ public final class Accounts implements Section {
 
     /** Only those that are not 1. */
     private final Map<Integer, Long> houseMultipliers = new HashMap<>();
+
+    private final Map<Integer, String> schedules = new HashMap<>();
 
     public Accounts(Effects effects) {
         this.effects = effects;
@@ -81,7 +85,23 @@ public final class Accounts implements Section {
         return Verdict.SAVED;
     }
 
+    @Nullable
+    String scheduleOf(int account) {
+        return schedules.get(account);
+    }
+
+    /** For a defined account. Returns whether its schedule has changed. */
+    boolean setSchedule(int account, @Nullable String name) {
+        if (Objects.equals(name, scheduleOf(account))) {
+            return false;
+        }
+        schedules.compute(account, (_, _) -> name);
+        effects.toAccount(account, new AccountEffect.OnSchedule(name));
+        return true;
+    }
+
     public void remove(int account) {
+        schedules.remove(account);
         cleared.revoke(account);
         defined.clear(account);
         onPortfolio.clear(account);
@@ -103,13 +123,20 @@ public final class Accounts implements Section {
         BitSet frozen = BitSet.valueOf(defined.toLongArray());
         BitSet portfolio = BitSet.valueOf(onPortfolio.toLongArray());
         Map<Integer, Long> multipliers = new HashMap<>(houseMultipliers);
+        Map<Integer, String> frozenSchedules = new HashMap<>(schedules);
         return new Items(frozen.length(), (out, account) -> {
             if (frozen.get(account)) {
                 Long multiplier = multipliers.get(account);
+                String schedule = frozenSchedules.get(account);
                 out.varint(account)
-                        .u8((portfolio.get(account) ? ON_PORTFOLIO : 0) | (multiplier == null ? 0 : HAS_MULTIPLIER));
+                        .u8((portfolio.get(account) ? ON_PORTFOLIO : 0)
+                                | (multiplier == null ? 0 : HAS_MULTIPLIER)
+                                | (schedule == null ? 0 : HAS_SCHEDULE));
                 if (multiplier != null) {
                     out.varint(multiplier);
+                }
+                if (schedule != null) {
+                    out.string(schedule);
                 }
             }
         });
@@ -122,6 +149,9 @@ public final class Accounts implements Section {
         setMethod(account, method((flags & ON_PORTFOLIO) != 0));
         if ((flags & HAS_MULTIPLIER) != 0) {
             houseMultipliers.put(account, item.varint());
+        }
+        if ((flags & HAS_SCHEDULE) != 0) {
+            schedules.put(account, item.string());
         }
     }
 }

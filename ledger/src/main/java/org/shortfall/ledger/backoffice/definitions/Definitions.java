@@ -19,6 +19,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Validator;
@@ -59,8 +60,15 @@ public final class Definitions {
     }
 
     public Verdict account(AccountChange change) {
+        String schedule = RiskTerms.nameOrNull(change.schedule());
+        if (schedule != null && !instruments.schedules.inForce().containsKey(schedule)) {
+            return Verdict.refused("there is no schedule " + schedule + ": load the schedules first");
+        }
         int id = state.names.accounts().intern(change.account());
-        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null);
+        Verdict verdict = account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null);
+        return verdict.holds() && change.schedule() != null && state.accounts.setSchedule(id, schedule)
+                ? Verdict.SAVED
+                : verdict;
     }
 
     private Verdict account(int id, Account account, boolean statesCash) {

@@ -20,7 +20,9 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Version;
 
 /** Compares each kind of input that sets values with those that stand. It changes nothing. */
@@ -69,11 +71,13 @@ record Restatements(Sections state) {
 
     private Restatement ofAccount(int id, Input sent, AccountChange row) {
         boolean isNew = id < 0 || !state.accounts.isDefined(id);
-        Set<TermColumn> stated = TermColumn.where(
-                Set.of(METHOD, HOUSE_MULTIPLIER),
-                column -> (column == METHOD ? row.method() : row.houseMultiplier()) != null);
-        Set<TermColumn> changed = TermColumn.where(
-                stated, column -> !isNew && differs(column, row, state.accounts.terms(id, row.account())));
+        Set<TermColumn> stated =
+                TermColumn.where(Set.of(METHOD, HOUSE_MULTIPLIER, TermColumn.SCHEDULE), column -> switch (column) {
+                    case METHOD -> row.method() != null;
+                    case HOUSE_MULTIPLIER -> row.houseMultiplier() != null;
+                    default -> row.schedule() != null;
+                });
+        Set<TermColumn> changed = TermColumn.where(stated, column -> !isNew && differs(column, row, id));
         return new Restatement(
                 "account " + row.account(),
                 state.accounts.times,
@@ -86,13 +90,18 @@ record Restatements(Sections state) {
                                 row.account(),
                                 later.contains(METHOD) ? null : row.method(),
                                 row.cash(),
-                                later.contains(HOUSE_MULTIPLIER) ? null : row.houseMultiplier()));
+                                later.contains(HOUSE_MULTIPLIER) ? null : row.houseMultiplier(),
+                                Stated.UNDATED,
+                                later.contains(TermColumn.SCHEDULE) ? null : row.schedule()));
     }
 
-    private static boolean differs(TermColumn column, AccountChange row, Account present) {
-        return column == METHOD
-                ? row.method() != present.method()
-                : !Objects.equals(row.houseMultiplier(), present.houseMultiplier());
+    private boolean differs(TermColumn column, AccountChange row, int id) {
+        Account present = state.accounts.terms(id, row.account());
+        return switch (column) {
+            case METHOD -> row.method() != present.method();
+            case HOUSE_MULTIPLIER -> !Objects.equals(row.houseMultiplier(), present.houseMultiplier());
+            default -> !Objects.equals(RiskTerms.nameOrNull(row.schedule()), state.accounts.scheduleOf(id));
+        };
     }
 
     /** Terms that wait in suspense are later than those in force, so a row is compared with them. */

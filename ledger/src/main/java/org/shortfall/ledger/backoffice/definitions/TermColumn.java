@@ -54,7 +54,8 @@ public enum TermColumn {
     MAX_QUIET(row -> row.risk().maxQuietDays()),
     GOOD_UNTIL(row -> row.risk().goodUntilNs()),
     SPAN_SERIES(row -> row.risk().spanSeries()),
-    LABEL(row -> row.risk().label());
+    LABEL(row -> row.risk().label()),
+    SCHEDULE;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

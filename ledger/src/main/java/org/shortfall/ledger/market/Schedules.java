@@ -1,0 +1,203 @@
+package org.shortfall.ledger.market;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.rules.HouseSchedule;
+import org.shortfall.model.HouseRates;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Schedule;
+import org.shortfall.model.Schedule.Row;
+import org.shortfall.model.Schedule.Target;
+import org.shortfall.model.Stated;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Smile;
+
+/** The house schedules. A row keeps to the instrument or class that it named when it was loaded, whatever that is called later. */
+public final class Schedules implements Section {
+    private static final int MOST = 10_000;
+    private static final Set<Kind> KINDS_WITH_RATES = Set.of(Kind.STOCK, Kind.INDEX, Kind.BOND);
+
+    /** For each row, {@code ids} has its instrument or class, or else {@link Names#UNKNOWN}. */
+    private record Stored(Schedule schedule, List<Integer> ids, long statedAtNs) {}
+
+    private final InstrumentTable instruments;
+    private final InstrumentNames names;
+    private final Effects effects;
+    private final Map<String, Stored> stored = new TreeMap<>();
+
+    /** Other threads share it, so each change makes a new map. */
+    private Map<String, HouseSchedule> inForce = Map.of();
+
+    private boolean haveNamesChanged;
+
+    Schedules(InstrumentTable instruments, InstrumentNames names, Effects effects) {
+        this.instruments = instruments;
+        this.names = names;
+        this.effects = effects;
+    }
+
+    public Map<String, HouseSchedule> inForce() {
+        return inForce;
+    }
+
+    /** Judges a schedule, by the rule for any other change of terms: the latest statement stands. */
+    public Verdict take(Schedule schedule, long nowNs) {
+        Stated.requireNotAhead(schedule.statedAtNs(), nowNs);
+        requireKnownTargets(schedule);
+        Stored old = stored.get(schedule.name());
+        Stored sent = new Stored(schedule, idsOf(schedule), schedule.statedAtNs());
+        if (old == null) {
+            // One with no time supersedes those of earlier days, and gives way to any that is dated today.
+            long statedAtNs =
+                    sent.statedAtNs == Stated.UNDATED ? nowNs - nowNs % Times.NS_PER_DAY - 1 : sent.statedAtNs;
+            return stored.size() == MOST
+                    ? Verdict.refused("a cluster can have at most " + MOST + " schedules")
+                    : put(new Stored(schedule, sent.ids, statedAtNs));
+        } else if (sent.statedAtNs != Stated.UNDATED && sent.statedAtNs > old.statedAtNs) {
+            return put(sent);
+        } else if (resolve(sent).equals(inForce.get(schedule.name()))) {
+            return Verdict.DUPLICATE;
+        } else if (sent.statedAtNs == Stated.UNDATED) {
+            return Verdict.refused("schedule " + schedule.name() + " has other terms, and a change needs stated_at");
+        }
+        return Verdict.superseded(
+                "schedule %s was stated otherwise at %s".formatted(schedule.name(), Times.toInstant(old.statedAtNs)));
+    }
+
+    /** For a schedule that the deciding shard has accepted. */
+    public Verdict takeCarried(Schedule schedule) {
+        return put(new Stored(schedule, idsOf(schedule), schedule.statedAtNs()));
+    }
+
+    /** A row that applies to nothing is most likely misspelt, and would leave its clients undercharged in silence. */
+    private void requireKnownTargets(Schedule schedule) {
+        Set<String> labels = new HashSet<>();
+        if (schedule.rows().stream().anyMatch(row -> row.target() == Target.LABEL)) {
+            instruments.forEachListed(id -> {
+                if (hasRates(id)) {
+                    labels.add(Objects.requireNonNullElse(
+                            instruments.get(id).terms().risk().label(), ""));
+                }
+            });
+        }
+        Set<String> seen = new HashSet<>();
+        for (Row row : schedule.rows()) {
+            int id = isById(row) ? names.id(row.name()) : Names.UNKNOWN;
+            boolean applies = switch (row.target()) {
+                case INSTRUMENT -> hasRates(id) && !names.isOfBoughtStock(row.name());
+                case CLASS ->
+                    id >= 0
+                            && !names.isOfBoughtStock(row.name())
+                            && instruments.membersOf(id).stream().anyMatch(this::hasRates);
+                case LABEL -> labels.contains(row.name());
+                case ALL -> true;
+            };
+            if (!applies) {
+                throw new InvalidInputException(
+                        "schedule %s: the row for %s applies to no stock, index or bond that is defined"
+                                .formatted(schedule.name(), row.describe()));
+            } else if (!seen.add(row.target() + " " + (isById(row) ? id : row.name()))) {
+                throw new InvalidInputException(
+                        "schedule %s has two rows for %s".formatted(schedule.name(), row.describe()));
+            }
+        }
+    }
+
+    private boolean hasRates(int id) {
+        return instruments.isListed(id)
+                && !instruments.isOption(id)
+                && KINDS_WITH_RATES.contains(instruments.get(id).terms().kind());
+    }
+
+    private static boolean isById(Row row) {
+        return row.target() == Target.INSTRUMENT || row.target() == Target.CLASS;
+    }
+
+    private List<Integer> idsOf(Schedule schedule) {
+        return schedule.rows().stream()
+                .map(row -> isById(row) ? names.intern(row.name()) : Names.UNKNOWN)
+                .toList();
+    }
+
+    private Verdict put(Stored entry) {
+        String name = entry.schedule.name();
+        stored.put(name, entry);
+        HouseSchedule resolved = resolve(entry);
+        if (resolved.equals(inForce.get(name))) {
+            return Verdict.DUPLICATE;
+        }
+        inForce = new HashMap<>(inForce);
+        inForce.put(name, resolved);
+        effects.toHolders(new BookEffect.NewSchedules(inForce));
+        return Verdict.SAVED;
+    }
+
+    private HouseSchedule resolve(Stored entry) {
+        Map<Integer, HouseRates> byInstrument = new HashMap<>();
+        Map<Integer, HouseRates> byClass = new HashMap<>();
+        Map<String, HouseRates> byLabel = new HashMap<>();
+        HouseRates ofAll = HouseRates.NONE;
+        for (int i = 0; i < entry.ids.size(); i++) {
+            Row row = entry.schedule.rows().get(i);
+            switch (row.target()) {
+                case INSTRUMENT -> file(row, entry.ids.get(i), byInstrument);
+                case CLASS -> file(row, entry.ids.get(i), byClass);
+                case LABEL -> byLabel.put(row.name(), row.rates());
+                case ALL -> ofAll = row.rates();
+            }
+        }
+        return new HouseSchedule(
+                entry.schedule.minimumEquity().stripTrailingZeros(), byInstrument, byClass, byLabel, ofAll);
+    }
+
+    /** A row follows a stock that is renamed onto a symbol which was defined already. It does not pass to the buyer in a merger. */
+    private void file(Row row, int id, Map<Integer, HouseRates> into) {
+        into.put(id, row.rates());
+        if (!names.survives(id) && !names.isOfBoughtStock(row.name())) {
+            into.putIfAbsent(names.survivor(id), row.rates());
+        }
+    }
+
+    void namesChanged() {
+        haveNamesChanged = true;
+    }
+
+    /** Ends a body. */
+    public void followNames() {
+        if (haveNamesChanged) {
+            haveNamesChanged = false;
+            List.copyOf(stored.values()).forEach(this::put);
+        }
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(List.copyOf(stored.values()), (entry, out) -> {
+            out.bytes(Smile.encode(entry.schedule)).i64(entry.statedAtNs);
+            entry.ids.forEach(out::signed);
+        });
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        Schedule schedule = (Schedule) Smile.decode(item.bytes(), Input.class);
+        long statedAtNs = item.i64();
+        put(new Stored(
+                schedule, schedule.rows().stream().map(_ -> (int) item.signed()).toList(), statedAtNs));
+    }
+}
