@@ -7,8 +7,12 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 
-/** Plays epochs into a {@link PortfolioDesk}, and restores a snapshot after each. */
-record FeedDesk(PortfolioDesk market) {
+/** Plays epochs into a {@link PortfolioDesk}, and restores a snapshot after each unless told not to. */
+record FeedDesk(PortfolioDesk market, boolean restarts) {
+    FeedDesk(PortfolioDesk market) {
+        this(market, true);
+    }
+
     /** Each step is a wait in seconds, or an epoch a second later in which the feed names and prices some instruments. */
     void play(String steps) {
         for (String step : steps.split("; ", -1)) {
@@ -30,7 +34,9 @@ record FeedDesk(PortfolioDesk market) {
         List<Mentions> mentions = named.isEmpty() ? List.of() : List.of(new Mentions("main", named));
         market.desk.rig.apply(
                 new Epoch(market.nowS * Desk.SECOND, 0, 0, Epoch.KEEP_DATES, marks.build(), List.of(), mentions));
-        market.desk.restart();
+        if (restarts) {
+ market.desk.restart();
+}
     }
 
     List<Reason.Cause> doubts(String account) {

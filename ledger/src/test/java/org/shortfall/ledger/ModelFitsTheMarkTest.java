@@ -1,5 +1,9 @@
 package org.shortfall.ledger;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.shortfall.model.Reason.Cause.CONTRADICTED_RATES;
@@ -157,12 +161,43 @@ class ModelFitsTheMarkTest {
     @CsvSource({
         "X=5999; X=5996; X=5981; 11,",
         "X=5999; X=5979; 11, LAGGING_OPTION",
+        "X=5979.9; 11; X=5980.1,",
         "X=5999; X=5996; X=5981; X=5979.9; 11, LAGGING_OPTION",
         "X=5999; P=602; X=5997; 11, LAGGING_OPTION",
         "X=5999; P=600; X=6001; 11,"
     })
     void smallMovesOfTheIndexAreJudgedLikeLargeOnes(String steps, Reason.@Nullable Cause expected) {
-        onAFeedTheQuoteHasTimeToFollowItsIndex(steps, expected);
+        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));
+        FeedDesk feed = new FeedDesk(market, false);
+        String hedged = market.open("portfolio", HEDGED);
+
+        feed.play("X=6000 F=600 P=620; " + steps);
+
+        assertThat(feed.doubts(hedged)).isEqualTo(expected == null ? List.of() : List.of(expected));
+    }
+
+    /** A restart empties the ledger's cache of the ranges within which an index's options need no check. */
+    @Test
+    void aRunningReplicaFlagsExactlyWhatARestartedOneDoes() {
+        Random random = new Random(1);
+        List<FeedDesk> feeds = Stream.of(false, true)
+                .map(restarts -> new FeedDesk(new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620")), restarts))
+                .toList();
+        List<String> hedged = feeds.stream().map(feed -> feed.market().open("portfolio", HEDGED)).toList();
+        feeds.forEach(feed -> feed.play("X=6000 F=600 P=620"));
+        Set<List<Reason.Cause>> seen = new HashSet<>();
+        for (int step = 0; step < 300; step++) {
+            String next = switch (random.nextInt(5)) {
+                case 0 -> "P=" + random.nextInt(595, 640);
+                case 1 -> "11";
+                default -> "X=" + random.nextInt(5970, 6015);
+            };
+            feeds.forEach(feed -> feed.play(next));
+            List<Reason.Cause> expected = feeds.getLast().doubts(hedged.getLast());
+            assertThat(feeds.getFirst().doubts(hedged.getFirst())).isEqualTo(expected);
+            seen.add(expected);
+        }
+        assertThat(seen).hasSizeGreaterThan(2);
     }
 
     @Test
