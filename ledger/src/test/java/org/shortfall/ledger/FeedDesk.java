@@ -35,8 +35,8 @@ record FeedDesk(PortfolioDesk market, boolean restarts) {
         market.desk.rig.apply(
                 new Epoch(market.nowS * Desk.SECOND, 0, 0, Epoch.KEEP_DATES, marks.build(), List.of(), mentions));
         if (restarts) {
- market.desk.restart();
-}
+            market.desk.restart();
+        }
     }
 
     List<Reason.Cause> doubts(String account) {

@@ -1,16 +1,16 @@
 package org.shortfall.ledger;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.shortfall.model.Reason.Cause.CONTRADICTED_RATES;
 import static org.shortfall.model.Reason.Cause.NO_MODEL_PRICE;
 import static org.shortfall.model.Reason.Cause.UNQUOTED_OPTION;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,7 +183,9 @@ class ModelFitsTheMarkTest {
         List<FeedDesk> feeds = Stream.of(false, true)
                 .map(restarts -> new FeedDesk(new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620")), restarts))
                 .toList();
-        List<String> hedged = feeds.stream().map(feed -> feed.market().open("portfolio", HEDGED)).toList();
+        List<String> hedged = feeds.stream()
+                .map(feed -> feed.market().open("portfolio", HEDGED))
+                .toList();
         feeds.forEach(feed -> feed.play("X=6000 F=600 P=620"));
         Set<List<Reason.Cause>> seen = new HashSet<>();
         for (int step = 0; step < 300; step++) {

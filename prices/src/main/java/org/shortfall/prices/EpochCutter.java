@@ -65,7 +65,7 @@ final class EpochCutter {
                 advanced.add(watermark);
             }
         }
-        cutMarks(advanced, mentions.take(nowNs), wanted, nowNs);
+        cutMarks(advanced, mentions.takeForEpoch(nowNs), wanted, nowNs);
     }
 
     /** A cut with more marks than this is split into several epochs. */

@@ -19,6 +19,8 @@ import org.shortfall.protocol.Mentions;
 final class MentionTracker {
     static final int MOST_AT_ONCE = 16_384;
 
+    private static final int EPOCHS_FOR_ALL = 6;
+
     /** A report can be lost with a message or a term, so one that has had no effect by then is made again. */
     private static final long PATIENCE_NS = Timing.FRESH_NS;
 
@@ -168,21 +170,38 @@ final class MentionTracker {
         changed = true;
     }
 
-    /** The next mentions. They must reach the journal no sooner than the ticks so far. */
-    List<Mentions> take(long nowNs) {
+    /**
+     * The mentions for the next epoch. Each epoch that has some makes the workers revise most accounts' flags, so a whole book's must fit
+     * in a few.
+     */
+    List<Mentions> takeForEpoch(long nowNs) {
+        return take(Math.max(MOST_AT_ONCE, rows.capacity() / EPOCHS_FOR_ALL), nowNs);
+    }
+
+    List<Mentions> takeForRelay(long nowNs) {
+        return take(MOST_AT_ONCE, nowNs);
+    }
+
+    /**
+     * They must reach the journal no sooner than the ticks so far. The highest ids go first, because an answer lists only its lowest
+     * flagged instruments, and so stays the same until the last epoch.
+     */
+    private List<Mentions> take(int most, long nowNs) {
         review(nowNs);
         if (reported.isEmpty()) {
             firstReportedAtNs = nowNs;
         }
         Map<String, List<Integer>> taken = new TreeMap<>();
-        int count = 0;
-        for (int id = unreported.nextSetBit(0); id >= 0 && count < MOST_AT_ONCE; id = unreported.nextSetBit(id + 1)) {
+        int lowest = unreported.length();
+        for (int count = 0; count < most && lowest >= 0; count++) {
+            lowest = unreported.previousSetBit(lowest - 1);
+        }
+        for (int id = unreported.nextSetBit(Math.max(0, lowest)); id >= 0; id = unreported.nextSetBit(id + 1)) {
             int feed = catalogue.assignments.feedOf(id);
             taken.computeIfAbsent(catalogue.assignments.name(feed), _ -> new ArrayList<>())
                     .add(id);
             unreported.clear(id);
             reported.set(id);
-            count++;
         }
         List<Mentions> mentions = new ArrayList<>();
         taken.forEach((feed, ids) -> mentions.add(new Mentions(feed, ids)));

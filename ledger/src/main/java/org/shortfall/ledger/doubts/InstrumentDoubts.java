@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.snapshot.Items;
@@ -23,12 +22,10 @@ public final class InstrumentDoubts implements Section {
     /** A doubt, with the position of the input that first raised it. */
     public record Open(int instrument, Reason reason, long position) {}
 
-    private static final int MOST_SLOTS_PER_INSTRUMENT = 256;
-
     private record Entry(Open doubt, StoredReason stored) {}
 
-    /** Every instrument is here from its definition until its feed first names it, so this may hold millions for a while. */
-    private final Int2ObjectHashMap<List<Entry>> open = new Int2ObjectHashMap<>();
+    /** Every instrument has one from its definition until its feed first names it, so there may be millions for a while. */
+    private final List<List<Entry>> byInstrument = new ArrayList<>();
     /** The same by cause. Every epoch asks about thousands of options after a crash. */
     private final Map<Reason.Cause, BitSet> byCause = new EnumMap<>(Reason.Cause.class);
 
@@ -68,8 +65,8 @@ public final class InstrumentDoubts implements Section {
     }
 
     public List<Reason> of(int instrument) {
-        List<Entry> doubts = open.get(instrument);
-        return doubts == null
+        List<Entry> doubts = on(instrument);
+        return doubts.isEmpty()
                 ? List.of()
                 : doubts.stream().map(entry -> entry.doubt.reason).toList();
     }
@@ -99,7 +96,7 @@ public final class InstrumentDoubts implements Section {
 
     /** Each keeps its position. */
     public void rename(int instrument, String symbol) {
-        for (Entry doubt : open.getOrDefault(instrument, List.of())) {
+        for (Entry doubt : on(instrument)) {
             raise(instrument, doubt.stored.withInstrument(symbol), doubt.doubt.position);
         }
     }
@@ -142,6 +139,10 @@ public final class InstrumentDoubts implements Section {
         return instrument >= 0 && withCause(cause).get(instrument);
     }
 
+    private List<Entry> on(int instrument) {
+        return instrument >= 0 && instrument < byInstrument.size() ? byInstrument.get(instrument) : List.of();
+    }
+
     /** In ascending order. */
     private IntStream instruments() {
         BitSet doubted = new BitSet();
@@ -150,9 +151,7 @@ public final class InstrumentDoubts implements Section {
     }
 
     private Stream<Entry> entries() {
-        return instruments()
-                .mapToObj(instrument -> open.getOrDefault(instrument, List.of()))
-                .flatMap(List::stream);
+        return instruments().mapToObj(this::on).flatMap(List::stream);
     }
 
     private BitSet withCause(Reason.Cause cause) {
@@ -163,7 +162,7 @@ public final class InstrumentDoubts implements Section {
         if (!has(instrument, cause)) {
             return null;
         }
-        for (Entry doubt : open.getOrDefault(instrument, List.of())) {
+        for (Entry doubt : on(instrument)) {
             if (doubt.stored.cause() == cause) {
                 return doubt;
             }
@@ -172,20 +171,15 @@ public final class InstrumentDoubts implements Section {
     }
 
     private Stream<Entry> others(int instrument, Reason.Cause cause) {
-        return open.getOrDefault(instrument, List.of()).stream().filter(doubt -> doubt.stored.cause() != cause);
+        return on(instrument).stream().filter(doubt -> doubt.stored.cause() != cause);
     }
 
     private void set(int instrument, Stream<Entry> doubts) {
         List<Entry> sorted = doubts.sorted(Comparator.comparing(Entry::stored)).toList();
-        if (sorted.isEmpty()) {
-            open.remove(instrument);
-            if (open.size() < open.capacity() / MOST_SLOTS_PER_INSTRUMENT) {
-                open.compact();
-            }
-        } else {
-            open.put(instrument, sorted);
+        while (byInstrument.size() <= instrument) {
+            byInstrument.add(List.of());
         }
-
+        byInstrument.set(instrument, List.copyOf(sorted));
         frozen = null;
     }
 

@@ -10,8 +10,8 @@ import org.shortfall.model.Instrument;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 
-/** Relays must not add to the load that made a node or its leader slow. */
-class RelayLoadTest {
+/** What the desks send must not add to the load that made a node or its leader slow. */
+class DeskLoadTest {
     private final FakeShard shard = new FakeShard(3);
     private final FakeSite leader = shard.site(FakeShard.A);
     private final FakeSite follower = shard.site(FakeShard.B);
@@ -49,6 +49,17 @@ class RelayLoadTest {
         assertThat(follower.status().relayedMarks() - before).isBetween(90L, 100L);
         shard.time.runMs(400);
         assertThat(leader.marks.get(99).price()).isEqualTo(sequence);
+    }
+
+    @Test
+    void aWideBookIsNamedInAFewEpochs() {
+        startFeed(200_000);
+
+        assertThat(leader.unmentioned.isEmpty()).isTrue();
+        assertThat(shard.epochs().stream()
+                        .filter(epoch -> !epoch.mentions().isEmpty())
+                        .count())
+                .isLessThanOrEqualTo(6);
     }
 
     private void startFeed(int count) {
