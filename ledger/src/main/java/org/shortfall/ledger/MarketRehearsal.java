@@ -45,40 +45,34 @@ public final class MarketRehearsal {
     private static final LocalDate TODAY = LocalDate.of(2027, 1, 4);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    
     private final PriceChain chain = new PriceChain();
     private final double[] spotCents = new double[UNDERLYINGS];
-    private final Ledger ledger;
+    private final RehearsalLedger ledger;
     private long nowNs = TODAY.toEpochDay() * Times.NS_PER_DAY + Times.NS_PER_DAY / 2;
 
-    private MarketRehearsal(IdentityStore store) {
-        ledger = new Ledger(1, tasks::add, List.of(tasks::add), new LedgerListener() {}, store);
+    private MarketRehearsal(RehearsalLedger ledger) {
+ this.ledger = ledger;
         Arrays.fill(spotCents, 10_000);
     }
 
     /** It takes about a second of one core, and shares nothing with any other ledger. */
     public static void run() {
-        try (IdentityStore store = IdentityStore.temporary()) {
-            new MarketRehearsal(store).rehearse();
+        try (RehearsalLedger ledger = new RehearsalLedger()) {
+            new MarketRehearsal(ledger).rehearse();
         }
     }
 
     private void rehearse() {
         // The engine has a rehearsal of its own, and sweeps with no accounts would only mislead the compiler.
-        ledger.catchingUp(true);
-        apply(new Activation(Version.CURRENT));
-        apply(Epoch.of(nowNs, Marks.NONE));
+        ledger.skipSweeps();
+ ledger.apply(Epoch.of(nowNs, Marks.NONE));
         Stream<Input> vectors = IntStream.range(UNDERLYINGS, INSTRUMENTS)
                 .mapToObj(id ->
                         new Scenarios(name(id), Collections.nCopies(Scenarios.POINTS, 0L), price(underlyingOf(id))));
-        Stream.concat(IntStream.range(0, INSTRUMENTS).mapToObj(this::definition), vectors)
-                .gather(Gatherers.windowFixed(Records.MAX_INPUTS))
-                .forEach(inputs -> apply(new Records(random.nextLong(), inputs)));
-        Mentions all = new Mentions(
-                Instrument.MAIN_FEED, IntStream.range(0, INSTRUMENTS).boxed().toList());
-        apply(new Epoch(nowNs, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(all)));
-
-        for (int epoch = 0; epoch < CRASHES * EPOCHS_IN_CRASH; epoch++) {
+        ledger.load(Stream.concat(IntStream.range(0, INSTRUMENTS).mapToObj(this::definition), vectors));
+ledger.mention(nowNs, INSTRUMENTS);
+for (int epoch = 0; epoch < CRASHES * EPOCHS_IN_CRASH; epoch++) {
             // The market is calm, falls, is calm again, and recovers.
             int quarter = epoch % EPOCHS_IN_CRASH * 4 / EPOCHS_IN_CRASH;
             applyEpoch(quarter == 1 ? -0.008 : quarter == 3 ? 0.008 : 0);
@@ -114,7 +108,7 @@ public final class MarketRehearsal {
                 marks.add(id, price(id), nowNs - random.nextLong(EPOCH_NS));
             }
         }
-        apply(chain.encode(Epoch.of(nowNs, marks.build()), false));
+        ledger.apply(chain.encode(Epoch.of(nowNs, marks.build()), false));
     }
 
     private long price(int id) {
@@ -141,15 +135,4 @@ public final class MarketRehearsal {
         return 9_000 + option % SERIES / 2 * 500L;
     }
 
-    /** A refusal would leave the rehearsal with nothing to check, and nobody would notice. */
-    private void apply(Body body) {
-        ledger.apply(ByteBuffer.wrap(body.encode()), false, applied -> {
-            if (!applied.reasons().isEmpty()) {
-                throw new IllegalStateException("the rehearsal's inputs were refused: " + applied.reasons());
-            }
-        });
-        while (!tasks.isEmpty()) {
-            tasks.remove().run();
-        }
     }
-}

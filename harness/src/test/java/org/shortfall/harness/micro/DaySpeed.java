@@ -1,4 +1,5 @@
 package org.shortfall.harness.micro;
+import org.shortfall.ledger.TermsRehearsal;
 
 import static org.shortfall.harness.micro.ConflatedTicks.NOON_NS;
 
@@ -144,6 +145,7 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
     public static void main(String[] args) throws IOException {
         CrashRehearsal.run();
         MarketRehearsal.run();
+TermsRehearsal.run();
         for (int run = 0; run < Integer.getInteger("runs", 1); run++) {
             DaySpeed day = new DaySpeed(Day.valueOf(args[0]));
             day.openBook(Path.of(System.getProperty("book", "book-" + SEED + ".bin")));

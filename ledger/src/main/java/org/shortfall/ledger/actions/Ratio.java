@@ -69,6 +69,9 @@ public record Ratio(long newShares, long oldShares) {
     }
 
     private static long scale(long value, long times, long over, long limit) {
+        if (Math.multiplyHigh(value, times) == (value * times) >> 63) {
+            return Math.clamp(value * times / over, -limit, limit);
+        }
         BigInteger most = BigInteger.valueOf(limit);
         return times(value, times)
                 .divide(BigInteger.valueOf(over))
