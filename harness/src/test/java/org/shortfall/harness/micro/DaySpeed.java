@@ -1,4 +1,7 @@
 package org.shortfall.harness.micro;
+import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.service.Listing;
 import org.shortfall.ledger.TermsRehearsal;
 
 import static org.shortfall.harness.micro.ConflatedTicks.NOON_NS;
@@ -117,6 +120,7 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
         long reasons;
         long bytes;
         long events;
+        long longestEventNs;
     }
 
     private static final class Cpu {
@@ -272,16 +276,14 @@ TermsRehearsal.run();
                 measure(costs.epochs, () -> applyEpoch(Epoch.of(NOON_NS + nowNs, marks)));
             }
             for (Crossings crossings; (crossings = crossed.poll()) != null; ) {
-                costs.events += crossings.size();
-                Stream.concat(crossings.accounts().stream(), crossings.flagged().stream())
-                        .forEach(value -> addToHash(value.margin()));
+                code(crossings, costs);
             }
             if (terms.eventNs() == ms * MS) {
                 changeTerms();
             }
         }
         System.out.printf(
-                "%2d (at %d) fills: %s; epochs: %s; encoding %3d, decoding %3d; %.1f reasons and %d bytes an answer; %d events%n",
+                "%2d (at %d) fills: %s; epochs: %s; encoding %3d, decoding %3d; %.1f reasons and %d bytes an answer; %d events, longest %d%n",
                 second,
                 startMs,
                 costs.fills,
@@ -290,7 +292,7 @@ TermsRehearsal.run();
                 costs.decodingNs / MS,
                 (double) costs.reasons / costs.answers,
                 costs.bytes / costs.answers,
-                costs.events);
+                costs.events, costs.longestEventNs / MS);
     }
 
     private void changeTerms() {
@@ -358,6 +360,24 @@ TermsRehearsal.run();
             costs.reasons += answers.margins().reasons(row).size();
             addToHash(answers.margins().get(row));
         }
+    }
+
+    private void code(Crossings crossings, Costs costs) {
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        Listing sent = new Listing(crossings.tag(), answers(crossings.accounts()), crossings.accounts().size(), 0, false)
+                .withDoubtful(answers(crossings.flagged()), crossings.flagged().size());
+        byte[] frame = ResponseCodec.encode(new Response.Streamed(1, Response.Event.CHANGES, sent, 0));
+        Listing heard = ((Response.Streamed) ResponseCodec.read(1, new ByteReader(frame))).listing().agedBy(1);
+        List<Answer> all = Stream.concat(heard.answers().stream(), heard.doubtful().stream()).toList();
+        costs.longestEventNs = Math.max(costs.longestEventNs, THREADS.getCurrentThreadCpuTime() - startNs);
+        costs.events += all.size();
+        all.forEach(answer -> addToHash(answer.margin()));
+    }
+
+    private static List<Answer> answers(List<TaggedValuation> values) {
+        return values.stream()
+                .map(value -> new Answer(value.account(), value.margin(), value.tag(), 0, value.staleReasons()))
+                .toList();
     }
 
     private void addToHash(Margin margin) {
