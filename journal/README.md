@@ -66,7 +66,8 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [fractions.md](fractions.md): Fractional quantities and multipliers, and floors.
 - [pairing.md](pairing.md): Pairing option legs into strategies.
 - [marks-on-the-ledger-thread.md](marks-on-the-ledger-thread.md): What an epoch costs the ledger thread, and what it hands to the engine.
-- [terms-in-slices.md](terms-in-slices.md): An attempt, since withdrawn, to admit a wave of new terms a slice at a time.
+- [terms-in-slices.md](terms-in-slices.md): What a wave of new terms costs, and how fills and prices pass it.
+- [flags-in-answers.md](flags-in-answers.md): What flags cost after a crash, in the workers and on the wire.
 - [repricing.md](repricing.md): When an option's vector is priced again.
 - [revaluation.md](revaluation.md): Keeping every account's totals current.
 - [engine.md](engine.md): Pushing marks to every account, or pulling them for the small ones.
