@@ -83,7 +83,7 @@ import org.shortfall.storage.identities.IdentityStore;
 public final class DaySpeed implements LedgerListener, Valuations.Ages {
     private static final long MS = 1_000_000;
     private static final int EPOCH_MS = 25;
-    private static final int BATCH_MS = 5;
+    private static final int BATCH_MS = Integer.getInteger("batchMs", 5);
     private static final int SECONDS = Integer.getInteger("seconds", 8);
     private static final int WORKERS = Integer.getInteger("workers", 4);
     private static final long SEED = Long.getLong("seed", 1);
@@ -273,7 +273,8 @@ TermsRehearsal.run();
             playFills(ms, costs);
             nowNs = (ms + EPOCH_MS) * MS;
             for (Marks marks : ticks.until(nowNs)) {
-                measure(costs.epochs, () -> applyEpoch(Epoch.of(NOON_NS + nowNs, marks)));
+                // The splits fall between two epochs, so that fills are the first to show that their time has come.
+                measure(costs.epochs, () -> applyEpoch(Epoch.of(NOON_NS + nowNs - 1, marks)));
             }
             for (Crossings crossings; (crossings = crossed.poll()) != null; ) {
                 code(crossings, costs);
