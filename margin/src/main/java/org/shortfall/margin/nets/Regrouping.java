@@ -12,6 +12,8 @@ import org.shortfall.margin.sheet.Sheet;
  */
 final class Regrouping {
     private static final int BATCH = NetPrefetcher.MOST;
+    /** A hole may be closed with a net that is about to move, so holes wait for this many batches. */
+    private static final int BATCHES_OF_HOLES = 64;
 
     private final Sheet sheet;
     private final Catalogue catalogue;
@@ -23,6 +25,7 @@ final class Regrouping {
     private final Fetches fetches = new Fetches(4 * BATCH);
     private final Fetches ofSteps = new Fetches(BATCH);
     private int count;
+    private int batches;
 
     Regrouping(Sheet sheet, NetStore store) {
         this.sheet = sheet;
@@ -93,6 +96,9 @@ final class Regrouping {
             store.storeAgain(keys[i]);
         }
         count = 0;
+        if (++batches % BATCHES_OF_HOLES == 0) {
+            store.closeHoles();
+        }
     }
 
     private void prefetch() {

@@ -7,7 +7,7 @@ import org.agrona.collections.LongArrayList;
 /**
  * Many growing blocks of longs in one array, which the collector neither scans nor copies. A block holds entries of one width, in no
  * order, and an entry's first word is never zero. A block that outgrows its room moves to the end. When the array is full, the blocks
- * are packed into a new one.
+ * are packed, into a new one if they need more room.
  */
 final class Slab {
     private static final int START = 0;
@@ -92,7 +92,7 @@ final class Slab {
         }
         int length = length(block);
         if (length + width > blocks[FIELDS * block + ROOM]) {
-            move(block, length + length / 4 + 4 * width);
+            move(block, length + length / 2 + 4 * width);
         }
         blocks[FIELDS * block + LENGTH] = length + width;
         index.put(key, Place.of(form, block, length));
@@ -171,11 +171,27 @@ final class Slab {
         for (int block = 0; block < blocks.length / FIELDS; block++) {
             needed += roomWhenPacked(block);
         }
+        if (needed + needed / 4 + MARGIN <= words.length && words.length <= 3 * needed) {
+            packInPlace();
+            return;
+        }
         long[] old = words;
         words = new long[Math.toIntExact(needed + needed / 2 + MARGIN)];
         top = 0;
         for (int block = 0; block < blocks.length / FIELDS; block++) {
             copyToTop(block, old, roomWhenPacked(block));
+        }
+    }
+
+    /** No block gains room, so taken in order each moves only down, over words that are no longer needed. */
+    private void packInPlace() {
+        long[] byStart = new long[blocks.length / FIELDS];
+        Arrays.setAll(byStart, block -> (long) start(block) << Integer.SIZE | block);
+        Arrays.sort(byStart);
+        top = 0;
+        for (long each : byStart) {
+            int block = (int) each;
+            copyToTop(block, words, Math.min(blocks[FIELDS * block + ROOM], roomWhenPacked(block)));
         }
     }
 

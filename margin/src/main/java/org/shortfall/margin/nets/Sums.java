@@ -88,6 +88,9 @@ final class Sums {
     /** Adds the later sums and takes out the earlier ones. Both have as many cells as these. */
     void addDifference(Sums later, Sums earlier) {
         for (int cell = 0; cell < count; cell++) {
+            if (later.cells[cell] == earlier.cells[cell]) {
+                continue;
+            }
             if ((excess(later.cells[cell]) | excess(earlier.cells[cell])) == 0) {
                 add(cell, later.cells[cell] - earlier.cells[cell]);
             } else {
