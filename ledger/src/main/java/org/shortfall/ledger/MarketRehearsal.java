@@ -1,15 +1,10 @@
 package org.shortfall.ledger;
 
-import java.nio.ByteBuffer;
 import java.time.LocalDate;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.List;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.market.PriceChain;
@@ -21,14 +16,8 @@ import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Times;
-import org.shortfall.model.Version;
-import org.shortfall.protocol.Activation;
-import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
-import org.shortfall.protocol.Mentions;
-import org.shortfall.protocol.Records;
-import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Takes a small, made-up market through some crashes on a ledger of its own, and throws it away. The JVM discards a compiled method when one of its
@@ -45,14 +34,14 @@ public final class MarketRehearsal {
     private static final LocalDate TODAY = LocalDate.of(2027, 1, 4);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    
+
     private final PriceChain chain = new PriceChain();
     private final double[] spotCents = new double[UNDERLYINGS];
     private final RehearsalLedger ledger;
     private long nowNs = TODAY.toEpochDay() * Times.NS_PER_DAY + Times.NS_PER_DAY / 2;
 
     private MarketRehearsal(RehearsalLedger ledger) {
- this.ledger = ledger;
+        this.ledger = ledger;
         Arrays.fill(spotCents, 10_000);
     }
 
@@ -66,13 +55,13 @@ public final class MarketRehearsal {
     private void rehearse() {
         // The engine has a rehearsal of its own, and sweeps with no accounts would only mislead the compiler.
         ledger.skipSweeps();
- ledger.apply(Epoch.of(nowNs, Marks.NONE));
+        ledger.apply(Epoch.of(nowNs, Marks.NONE));
         Stream<Input> vectors = IntStream.range(UNDERLYINGS, INSTRUMENTS)
                 .mapToObj(id ->
                         new Scenarios(name(id), Collections.nCopies(Scenarios.POINTS, 0L), price(underlyingOf(id))));
         ledger.load(Stream.concat(IntStream.range(0, INSTRUMENTS).mapToObj(this::definition), vectors));
-ledger.mention(nowNs, INSTRUMENTS);
-for (int epoch = 0; epoch < CRASHES * EPOCHS_IN_CRASH; epoch++) {
+        ledger.mention(nowNs, INSTRUMENTS);
+        for (int epoch = 0; epoch < CRASHES * EPOCHS_IN_CRASH; epoch++) {
             // The market is calm, falls, is calm again, and recovers.
             int quarter = epoch % EPOCHS_IN_CRASH * 4 / EPOCHS_IN_CRASH;
             applyEpoch(quarter == 1 ? -0.008 : quarter == 3 ? 0.008 : 0);
@@ -134,5 +123,4 @@ for (int epoch = 0; epoch < CRASHES * EPOCHS_IN_CRASH; epoch++) {
     private static long strikeCents(int option) {
         return 9_000 + option % SERIES / 2 * 500L;
     }
-
-    }
+}

@@ -1,22 +1,22 @@
 package org.shortfall.ledger;
-import org.shortfall.protocol.Marks;
-import java.util.Queue;
-import org.shortfall.protocol.Mentions;
-import java.util.stream.IntStream;
-import org.shortfall.model.Input;
-import java.util.ArrayDeque;
-import org.shortfall.protocol.Epoch;
-import org.shortfall.storage.identities.IdentityStore;
-import org.shortfall.model.Version;
-import org.shortfall.protocol.Records;
-import java.util.List;
-import org.shortfall.model.Instrument;
-import org.shortfall.protocol.Body;
-import org.shortfall.protocol.Activation;
-import java.util.stream.Stream;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Mentions;
+import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** A ledger for made-up inputs, which runs on its caller's thread and is thrown away. */
 final class RehearsalLedger implements AutoCloseable {
@@ -34,12 +34,14 @@ final class RehearsalLedger implements AutoCloseable {
     }
 
     void load(Stream<Input> inputs) {
-        inputs.gather(Gatherers.windowFixed(Records.MAX_INPUTS)).forEach(batch -> apply(new Records(++requests, batch)));
+        inputs.gather(Gatherers.windowFixed(Records.MAX_INPUTS))
+                .forEach(batch -> apply(new Records(++requests, batch)));
     }
 
     /** The main feed names the first so many instruments. */
     void mention(long nowNs, int instruments) {
-        Mentions all = new Mentions(Instrument.MAIN_FEED, IntStream.range(0, instruments).boxed().toList());
+        Mentions all = new Mentions(
+                Instrument.MAIN_FEED, IntStream.range(0, instruments).boxed().toList());
         apply(new Epoch(nowNs, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(all)));
     }
 

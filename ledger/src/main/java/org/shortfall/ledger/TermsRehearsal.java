@@ -1,26 +1,26 @@
 package org.shortfall.ledger;
-import org.shortfall.protocol.Marks;
-import java.math.BigDecimal;
-import org.shortfall.model.Expiry;
-import java.util.SplittableRandom;
-import org.shortfall.model.Method;
-import java.util.stream.IntStream;
-import org.shortfall.model.Input;
-import org.shortfall.protocol.Epoch;
-import org.shortfall.model.AccountChange;
-import org.shortfall.model.InstrumentChange;
-import org.shortfall.model.RiskTerms;
-import org.shortfall.model.Instrument;
-import org.shortfall.model.Account;
-import org.shortfall.model.Split;
-import org.shortfall.model.Kind;
-import org.shortfall.model.Times;
-import org.shortfall.model.Decimals;
-import org.shortfall.model.Fill;
-import java.util.stream.Stream;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.model.Account;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Method;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.Split;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 
 /**
  * Takes a small, made-up book through splits, new groups, house multipliers and expiries, and throws it away. Each of those is applied to all
@@ -57,10 +57,12 @@ public final class TermsRehearsal {
         ledger.apply(Epoch.of(nowNs, Marks.NONE));
         ledger.load(IntStream.range(0, INSTRUMENTS).mapToObj(this::definition));
         ledger.load(IntStream.range(0, ACCOUNTS)
-                .mapToObj(id -> Account.complete(account(id), id % 2 == 0 ? Method.PORTFOLIO : Method.RULES, BigDecimal.TEN)));
+                .mapToObj(id ->
+                        Account.complete(account(id), id % 2 == 0 ? Method.PORTFOLIO : Method.RULES, BigDecimal.TEN)));
         ledger.mention(nowNs, INSTRUMENTS);
         priceAll();
-        ledger.load(IntStream.range(0, ACCOUNTS * CHAINS_HELD).boxed().flatMap(chain -> fillsInChain(chain % ACCOUNTS)));
+        ledger.load(
+                IntStream.range(0, ACCOUNTS * CHAINS_HELD).boxed().flatMap(chain -> fillsInChain(chain % ACCOUNTS)));
         while (splits < SPLITS) {
             splitAll();
             if (splits > 1) {
@@ -76,24 +78,26 @@ public final class TermsRehearsal {
             return Instrument.stock(name(id), price(id));
         }
         int stock = (id - STOCKS) / SERIES;
-        long strike = price(stock) + (id % 2 == 0 ? 1 : -1) * (1 + id % SERIES / 2) * price(id);
+        long strike = price(stock) + price(id) * (id % 2 == 0 ? 1 : -1) * (1 + Math.floorDiv(id % SERIES, 2));
         return Instrument.option(name(id), id % 2 == 0 ? Kind.CALL : Kind.PUT, price(id), name(stock), strike)
                 .withExpiry(FIRST_DAY.plusWeeks(SPLITS));
     }
 
     private Stream<Input> fillsInChain(int account) {
         int stock = random.nextInt(STOCKS);
-        return IntStream.rangeClosed(0, SERIES).filter(_ -> random.nextBoolean()).mapToObj(leg -> {
-            int id = leg == SERIES ? stock : STOCKS + SERIES * stock + leg;
-            long quantity = random.nextLong(1, 6) * (id < STOCKS ? 100 : 1) * (random.nextBoolean() ? 1 : -1);
-            return new Fill("venue", ++sequence, account(account), "", name(id), quantity, price(id), nowNs);
-        });
+        return IntStream.rangeClosed(0, SERIES)
+                .filter(_ -> random.nextBoolean())
+                .mapToObj(leg -> {
+                    int id = leg == SERIES ? stock : STOCKS + SERIES * stock + leg;
+                    long quantity = random.nextLong(1, 6) * (id < STOCKS ? 100 : 1) * (random.nextBoolean() ? 1 : -1);
+                    return new Fill("venue", ++sequence, account(account), "", name(id), quantity, price(id), nowNs);
+                });
     }
 
     /** Each ratio is twice the last, or it would be refused as a repeat. */
     private void splitAll() {
         ledger.load(IntStream.range(0, STOCKS)
-                .mapToObj(id -> new Split("actions", ++sequence, name(id), 2 << splits, 1, nowNs + STEP_NS, nowNs)));
+                .mapToObj(id -> new Split("actions", ++sequence, name(id), 2L << splits, 1, nowNs + STEP_NS, nowNs)));
         nowNs += STEP_NS;
         splits++;
         priceAll();
@@ -118,7 +122,7 @@ public final class TermsRehearsal {
     }
 
     private long price(int id) {
-        return (id < STOCKS ? 800 : 40) * Decimals.ONE >> (splits * (splits + 1) / 2);
+        return ((id < STOCKS ? 800 : 40) * Decimals.ONE) >> (splits * (splits + 1) / 2);
     }
 
     private static String name(int id) {

@@ -1,8 +1,4 @@
 package org.shortfall.harness.micro;
-import org.shortfall.ledger.TaggedValuation;
-import org.shortfall.model.Answer;
-import org.shortfall.protocol.service.Listing;
-import org.shortfall.ledger.TermsRehearsal;
 
 import static org.shortfall.harness.micro.ConflatedTicks.NOON_NS;
 
@@ -42,9 +38,12 @@ import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.MarketRehearsal;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
+import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.TermsRehearsal;
 import org.shortfall.ledger.Valuations;
 import org.shortfall.margin.engine.CrashRehearsal;
 import org.shortfall.model.Account;
+import org.shortfall.model.Answer;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
@@ -69,6 +68,7 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.wire.ReasonLists;
 import org.shortfall.protocol.wire.Response;
 import org.shortfall.protocol.wire.ResponseCodec;
@@ -149,7 +149,7 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
     public static void main(String[] args) throws IOException {
         CrashRehearsal.run();
         MarketRehearsal.run();
-TermsRehearsal.run();
+        TermsRehearsal.run();
         for (int run = 0; run < Integer.getInteger("runs", 1); run++) {
             DaySpeed day = new DaySpeed(Day.valueOf(args[0]));
             day.openBook(Path.of(System.getProperty("book", "book-" + SEED + ".bin")));
@@ -293,7 +293,8 @@ TermsRehearsal.run();
                 costs.decodingNs / MS,
                 (double) costs.reasons / costs.answers,
                 costs.bytes / costs.answers,
-                costs.events, costs.longestEventNs / MS);
+                costs.events,
+                costs.longestEventNs / MS);
     }
 
     private void changeTerms() {
@@ -365,11 +366,19 @@ TermsRehearsal.run();
 
     private void code(Crossings crossings, Costs costs) {
         long startNs = THREADS.getCurrentThreadCpuTime();
-        Listing sent = new Listing(crossings.tag(), answers(crossings.accounts()), crossings.accounts().size(), 0, false)
+        Listing sent = new Listing(
+                        crossings.tag(),
+                        answers(crossings.accounts()),
+                        crossings.accounts().size(),
+                        0,
+                        false)
                 .withDoubtful(answers(crossings.flagged()), crossings.flagged().size());
         byte[] frame = ResponseCodec.encode(new Response.Streamed(1, Response.Event.CHANGES, sent, 0));
-        Listing heard = ((Response.Streamed) ResponseCodec.read(1, new ByteReader(frame))).listing().agedBy(1);
-        List<Answer> all = Stream.concat(heard.answers().stream(), heard.doubtful().stream()).toList();
+        Listing heard = ((Response.Streamed) ResponseCodec.read(1, new ByteReader(frame)))
+                .listing()
+                .agedBy(1);
+        List<Answer> all = Stream.concat(heard.answers().stream(), heard.doubtful().stream())
+                .toList();
         costs.longestEventNs = Math.max(costs.longestEventNs, THREADS.getCurrentThreadCpuTime() - startNs);
         costs.events += all.size();
         all.forEach(answer -> addToHash(answer.margin()));
