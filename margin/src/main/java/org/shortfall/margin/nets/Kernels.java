@@ -1,7 +1,7 @@
 package org.shortfall.margin.nets;
 
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 import org.shortfall.margin.sheet.Rows;
 import org.shortfall.margin.simd.Simd;
@@ -21,6 +21,9 @@ final class Kernels {
     private static final LongVector IF_SHORT = LongVector.fromArray(FOUR, new long[] {0, -1, -1, 0}, 0);
     private static final LongVector MAGNITUDE_CAP =
             LongVector.fromArray(FOUR, new long[] {Long.MAX_VALUE, Long.MAX_VALUE, Rows.TOO_LARGE, 0}, 0);
+
+    /** The least lane is found by hand, because without AVX-512 {@code reduceLanes} puts the vector on the heap. */
+    private static final VectorShuffle<Long> HALVES_SWAPPED = VectorShuffle.fromValues(FOUR, 2, 3, 0, 1);
 
     private Kernels() {}
 
@@ -66,7 +69,9 @@ final class Kernels {
                 high = high.add(units.mul(LongVector.fromArray(FOUR, rows, row + 8)));
                 at += one;
             } while (at < start + width);
-            long worst = low.min(middle).min(high.max(ONLY_GAINS)).reduceLanes(VectorOperators.MIN);
+            LongVector least = low.min(middle).min(high.max(ONLY_GAINS));
+            least = least.min(least.rearrange(HALVES_SWAPPED));
+            long worst = Branchless.min(least.lane(0), least.lane(1));
             long charge = Branchless.max(-worst, bounds.lane(0) + bounds.lane(1));
             long value = high.lane(2);
             if (bounds.lane(2) >= Rows.TOO_LARGE || !Sums.tryAdd(cells, words[start], value, charge)) {
@@ -95,7 +100,9 @@ final class Kernels {
                     .add(two.mul(LongVector.fromArray(FOUR, rows, other + 8)));
             LongVector middle = one.mul(LongVector.fromArray(FOUR, rows, row + 4))
                     .add(two.mul(LongVector.fromArray(FOUR, rows, other + 4)));
-            long worst = low.min(middle).min(high.max(ONLY_GAINS)).reduceLanes(VectorOperators.MIN);
+            LongVector least = low.min(middle).min(high.max(ONLY_GAINS));
+            least = least.min(least.rearrange(HALVES_SWAPPED));
+            long worst = Branchless.min(least.lane(0), least.lane(1));
             long value = high.lane(2);
             if (magnitude >= Rows.TOO_LARGE || !Sums.tryAdd(cells, words[at], value, Branchless.max(-worst, minimum))) {
                 break;
@@ -151,6 +158,8 @@ final class Kernels {
             fourth = fourth.add(each.mul(LongVector.fromArray(FOUR, rows, row + 12)));
             at += one;
         } while (at < to);
-        return first.min(second).min(third.min(fourth)).reduceLanes(VectorOperators.MIN);
+        LongVector least = first.min(second).min(third.min(fourth));
+        least = least.min(least.rearrange(HALVES_SWAPPED));
+        return Branchless.min(least.lane(0), least.lane(1));
     }
 }

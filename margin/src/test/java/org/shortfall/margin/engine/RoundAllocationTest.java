@@ -19,9 +19,9 @@ class RoundAllocationTest {
     private static final long MOST_BYTES = 14_000;
 
     @ParameterizedTest
-    @ValueSource(ints = {64, 32, 16})
-    void compiledRoundsEqualTheReferenceAtEachWidthAndAllocateNoVectors(int vectorBytes) throws Exception {
-        assertThat(NodeJvm.run(RoundAllocationTest.class, "-XX:MaxVectorSize=" + vectorBytes))
+    @ValueSource(strings = {"MaxVectorSize=64", "MaxVectorSize=32", "UseAVX=2", "MaxVectorSize=16"})
+    void compiledRoundsEqualTheReferenceAtEachWidthAndAllocateNoVectors(String option) throws Exception {
+        assertThat(NodeJvm.run(RoundAllocationTest.class, "-XX:" + option))
                 .contains("wrong values: 0;")
                 .containsAnyOf("SIMD: false", "SIMD: true; allocates little: true");
     }

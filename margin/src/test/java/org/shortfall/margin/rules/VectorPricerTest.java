@@ -44,9 +44,9 @@ class VectorPricerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {64, 32, 16})
-    void compiledKernelsGiveTheSameGainsAtEachWidthAndAllocateNothing(int vectorBytes) throws Exception {
-        assertThat(NodeJvm.run(CompiledPricer.class, "-XX:MaxVectorSize=" + vectorBytes))
+    @ValueSource(strings = {"MaxVectorSize=64", "MaxVectorSize=32", "UseAVX=2", "MaxVectorSize=16"})
+    void compiledKernelsGiveTheSameGainsAtEachWidthAndAllocateNothing(String option) throws Exception {
+        assertThat(NodeJvm.run(CompiledPricer.class, "-XX:" + option))
                 .contains("wrong gains: 0;")
                 .containsAnyOf("SIMD: false", "SIMD: true; bytes allocated: 0;");
     }

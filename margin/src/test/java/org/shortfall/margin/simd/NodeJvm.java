@@ -23,6 +23,7 @@ public final class NodeJvm {
                         "-Xms256m",
                         "-Xmx512m",
                         "-Xbatch",
+                        "-XX:+IgnoreUnrecognizedVMOptions",
                         option,
                         "-cp",
                         System.getProperty("java.class.path"),
