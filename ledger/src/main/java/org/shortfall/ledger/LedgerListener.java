@@ -48,6 +48,9 @@ public interface LedgerListener {
         return slice.get();
     }
 
+    /** The calling thread's present task is a slice of a snapshot or a list, which uses only the time that inputs leave. */
+    default void onBackgroundTask() {}
+
     /** Epochs went by without valuation, so every subscriber must take the list again. */
     default void streamBroken() {}
 

@@ -41,6 +41,7 @@ final class SnapshotJob {
     private static final int REHEARSED = 4096;
 
     private final Executor applyThread;
+    private final LedgerListener listener;
     private final SnapshotSink sink;
     private final Tag tag;
     private final FrozenSections sections;
@@ -54,7 +55,8 @@ final class SnapshotJob {
     private boolean sliceQueued;
     private boolean finished;
 
-    SnapshotJob(Executor applyThread, ShardState state, SnapshotSink sink) {
+    SnapshotJob(Executor applyThread, ShardState state, LedgerListener listener, SnapshotSink sink) {
+        this.listener = listener;
         this.applyThread = applyThread;
         this.sink = sink;
         tag = state.tag();
@@ -126,6 +128,7 @@ final class SnapshotJob {
         if (!sliceQueued) {
             sliceQueued = true;
             applyThread.execute(() -> {
+                listener.onBackgroundTask();
                 sliceQueued = false;
                 for (int work = 0; work < SLICE_BYTES && !sections.isWritten(); ) {
                     work += ITEM_COST_BYTES + sections.writeNext();
@@ -165,6 +168,7 @@ final class SnapshotJob {
         }
 
         void slice() {
+            listener.onBackgroundTask();
             pass.advance(Pass.SLICE);
             List<Frozen> slice = new ArrayList<>();
             for (int lots = 0; lots < MOST_LOTS_IN_SLICE && !frozen.isEmpty(); ) {

@@ -53,13 +53,7 @@ final class Workers {
         Team team = new Team(count);
         all = executors.stream()
                 .map(executor -> new Worker(
-                        executor,
-                        new Inbox(this, start),
-                        team,
-                        rounds,
-                        start,
-                        new Stopwatch(listener),
-                        onRemovedInShortfall))
+                        executor, new Inbox(this, start), team, rounds, start, listener, onRemovedInShortfall))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;

@@ -75,6 +75,15 @@ class LargeSnapshotTest {
         assertThat(rig.snapshot().digest).isEqualTo(before.digest);
     }
 
+    @Test
+    void itsSlicesAreBackgroundTasksAndInputsAreNot() {
+        assertThat(rig.backgroundTasks).isZero();
+
+        Rig.Saved saved = rig.snapshot();
+
+        assertThat(rig.backgroundTasks).isGreaterThan(saved.chunks.size());
+    }
+
     private static long bytesOf(Rig.Saved snapshot) {
         return snapshot.chunks.stream().mapToLong(chunk -> chunk.length).sum();
     }

@@ -33,6 +33,7 @@ public final class Rig implements LedgerListener {
     BitSet disputed = new BitSet();
     int breaks;
     int slicesOfEpochWork;
+    int backgroundTasks;
     long epochNeededAtNs;
     final IdentityStore store = IdentityStore.temporary();
     private final List<Queue<Runnable>> queues = new ArrayList<>();
@@ -148,6 +149,11 @@ public final class Rig implements LedgerListener {
     public <T> T workOnEpoch(Supplier<T> slice) {
         slicesOfEpochWork++;
         return slice.get();
+    }
+
+    @Override
+    public void onBackgroundTask() {
+        backgroundTasks++;
     }
 
     /** Runs one task, if there is any. */

@@ -20,6 +20,7 @@ import org.shortfall.audit.LentThreads;
  * @param lentThreads for valuing every account in a stress, or in an export of the past
  * @param epochCpu counts what the apply thread and the workers spend on epochs
  * @param takeInputWorkNs how long the busiest of those threads has worked on anything else since the last call
+ * @param onBackgroundTask leaves the calling thread's present task out of that time
  */
 public record Stages(
         Executor sequencer,
@@ -38,7 +39,8 @@ public record Stages(
         Executor archive,
         LentThreads lentThreads,
         CpuCounter epochCpu,
-        LongSupplier takeInputWorkNs) {
+        LongSupplier takeInputWorkNs,
+        Runnable onBackgroundTask) {
     Stages withSequencer(Executor other) {
         return new Stages(
                 other,
@@ -57,6 +59,7 @@ public record Stages(
                 archive,
                 lentThreads,
                 epochCpu,
-                takeInputWorkNs);
+                takeInputWorkNs,
+                onBackgroundTask);
     }
 }

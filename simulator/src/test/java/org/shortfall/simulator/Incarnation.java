@@ -63,7 +63,8 @@ final class Incarnation implements Clock {
                 new Lane(() -> MS, () -> machine.archiveHungUntilNs),
                 LentThreads.NONE,
                 new CpuCounter(() -> 0, _ -> {}),
-                () -> workers.stream().mapToLong(Lane::takeWorkNs).reduce(applyThread.takeWorkNs(), Math::max));
+                () -> workers.stream().mapToLong(Lane::takeWorkNs).reduce(applyThread.takeWorkNs(), Math::max),
+                () -> {});
     }
 
     boolean isAlive() {

@@ -184,6 +184,11 @@ public final class Ledgers {
         }
 
         @Override
+        public void onBackgroundTask() {
+            stages.onBackgroundTask().run();
+        }
+
+        @Override
         public void streamBroken() {
             if (equals(newest)) {
                 stream.interrupt("this node fell behind, and skipped some epochs to catch up");
