@@ -130,3 +130,44 @@ The old generation stays at 2.6 to 2.8 GB, as garbage in regions that are over t
 
 The benchmark's book grows by about 50 MB a minute, since an account keeps each lot that it has traded flat. A long run must therefore outgrow the first heap, and on these machines 32 MB
 of growth paused a node for 152 ms, which is an election. A way out is to let a marking commit more heap untouched, and have a thread touch it with `madvise`. It was not built.
+
+## Short pauses
+
+With the sheet engine, nodes that shared a 32-core host paused 95 to 108 times in a run at the peak. The median pause was 7 to 10 ms and the longest 20 to 43. The aim is 10 ms at most, in no more than the 3.4 GB that 0.5.0 kept resident.
+
+### What the pauses were
+
+Nearly every collection was mixed, and copied 50 to 100 MB, because G1 took at least an eighth of its candidates at a time, in regions of 16 MB. The two or three collections after a snapshot began copied 140 to 220 MB each.
+Only about 15 MB a second really survives. A thread copies about 1 MB in a millisecond, so the limit is about 3 ms with eight threads, of which 1.5 is fixed.
+
+A heap dump gave the owners of the live data, in MB: lots 242, the index of nets 170, the engine's slabs 135, the journal 133, holders 86, dated opening rows 84, pages 57, opening quantities 46, and originals 46. The 600,000 `TreeMap`s were only 29.
+
+I expected to move lots and holders into slabs. But they leave only a few megabytes of garbage a second, and slabs would need a compactor of their own to do what a mixed collection does. That was not built.
+
+| Change | By itself |
+|---|---|
+| Regions of 4 MB, a young generation of at most 160 MB, 32 mixed collections for a marking, and at most 8 threads | A mixed collection copies 20 to 40 MB. The engine's slabs are humongous, so they are never copied |
+| Empty maps are shared, and a frozen account shares its provenance until that changes | By count, a million fewer live objects, and 5 objects for each frozen account where there were 14 or more |
+| Accounts that fills froze are encoded in slices | Their chunks, most of 71 MB, no longer wait in the heap for the disk. Not measured apart |
+| Dated rows are merged and no longer sorted | They were the largest allocator on the `ledger` thread, at about 200 MB for each snapshot |
+| The time spent in collections no longer enlarges the heap | A restarted node ends with 2.0 GB of heap and as much resident. It had 3.9 and 2.8 |
+
+### Marking for ever
+
+My first options marked at 78% full, and enlarged the heap when a marking found it 85% full. The heap settled between the two, and marking took 0.84 of a core. G1 in JDK 25 does not count that cost when it sizes the heap.
+With no gap between the two limits, every marking would enlarge the heap a little, without end. So `HeapGrowth` raises `MinHeapFreeRatio` only for 15 s after a marking. There were then 2 markings in 70 s, and 3.2 GB resident.
+
+### A crash of my own making
+
+I also had a thread touch the part that the heap gains, by address, as it does the initial heap. I had reasoned that G1 commits regions from the lowest address up, and a test agreed. But when it needs one region in a pause, it takes the highest.
+A node that started with 240 MB and loaded the whole book crashed twice in two tries. That code is gone. The initial heap is safe, since it is committed in one piece and never given back.
+
+### The stall at each snapshot
+
+With short pauses, the worst second's p99 at a snapshot was still 400 to 790 ms in three snapshots of four, against 40 to 70 between them.
+
+I suspected the disk. Three processes that each wrote 185 MB, with a sync every 512 KiB, took 0.5 s, and the longest sync of a journal beside them was 7 ms. `O_DIRECT`, dropping the pages and pacing the writes changed nothing.
+A flight recording showed no burst of deoptimization either.
+
+A snapshot's slices take all of the `ledger` thread's spare time for about a second. The leader counted them as the cost of its inputs, concluded that the thread was full, and narrowed the admission window.
+Slices of snapshots and lists are now left out of that count.
