@@ -81,7 +81,8 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [sheet.md](sheet.md): One sheet of rows for a node, how the workers update it, and the speed of the sweep.
 - [simd-pricer.md](simd-pricer.md): Pricing options with the Vector API, to the bits of the scalar model.
 - [stress.md](stress.md): Stressing the whole firm beside live traffic.
-- [span.md](span.md): Reading a clearing house's SPAN file, and what remains before it can be used.
+- [span.md](span.md): Charging futures and options by a clearing house's SPAN file.
+- [house-schedules.md](house-schedules.md): Each client's own terms, as surcharges beside the engine's nets.
 
 ## Corporate actions
 

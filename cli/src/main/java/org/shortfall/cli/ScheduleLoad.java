@@ -14,16 +14,15 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
-import org.shortfall.model.Schedule;
 import org.shortfall.model.rows.ScheduleRows;
 
 /** {@code load schedules}. The whole file is checked first, and each schedule is then sent as one input. */
 record ScheduleLoad(Path path, CsvTable table, ExpectedTotals expected) {
-    private record Reading(List<Schedule> schedules, ControlTotals totals) {}
+    private record Reading(ScheduleRows rows, BadRows bad, ControlTotals totals) {}
 
     void run(ShortfallClient cluster, PrintWriter out, PrintWriter err) {
-        Reading file = read();
-        List<Ack> acks = file.schedules.stream()
+        Reading file = check();
+        List<Ack> acks = file.rows.schedules().stream()
                 .map(schedule -> cluster.submit(schedule).join())
                 .toList();
         List<Outcome> outcomes = acks.stream().map(Ack::outcome).toList();
@@ -43,17 +42,18 @@ record ScheduleLoad(Path path, CsvTable table, ExpectedTotals expected) {
         }
     }
 
+    private Reading check() {
+        Reading first = read();
+        Reading file = table.needsAnotherReading() ? read() : first;
+        file.totals.checkTrailers(file.bad);
+        LoadCommand.requireNone(file.bad, "nothing was loaded from " + path + ", which has");
+        expected.check(file.totals);
+        return file;
+    }
+
     private Reading read() {
-        while (true) {
-            ScheduleRows rows = new ScheduleRows();
-            BadRows bad = new BadRows();
-            ControlTotals totals = table.newTotals();
-            table.forEach(FileSlice.WHOLE, (fields, _) -> rows.add(fields), bad, totals);
-            if (!table.needsAnotherReading()) {
-                LoadCommand.requireNone(bad, "nothing was loaded from " + path + ", which has");
-                expected.check(totals);
-                return new Reading(rows.schedules(), totals);
-            }
-        }
+        Reading file = new Reading(new ScheduleRows(), new BadRows(), table.newTotals());
+        table.forEach(FileSlice.WHOLE, (fields, _) -> file.rows.add(fields), file.bad, file.totals);
+        return file;
     }
 }

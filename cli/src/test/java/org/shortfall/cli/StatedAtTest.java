@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.Ack;
 import org.shortfall.client.ClientOptions;
@@ -66,6 +67,17 @@ class StatedAtTest {
         for (AutoCloseable each : RUNNING.reversed()) {
             each.close();
         }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLastLineThatIsNoRowDoesNotBecomeASchedule() throws IOException {
+        String file = "schedule,instrument,long_rate\nGOLD,,0.3\nGOLD,ASH,0.555\n";
+        for (String last : List.of("Total,,0.855", "```")) {
+            assertThat(load("schedules", file + last).err()).contains("nothing was loaded", "line 4");
+        }
+
+        assertThat(load("schedules", file).out()).contains("1 saved");
     }
 
     @Test

@@ -68,6 +68,18 @@ class ConsoleTest {
     }
 
     @Test
+    void anAccountOnAScheduleShowsTheRegulatoryRequirementToo() throws Exception {
+        post("schedules", "{'schedule':'<b>GOLD</b>','long_rate':'0.5'}");
+        account("on-terms", "9000", "ACME", 100);
+        post("accounts", "{'account':'on-terms','schedule':'<b>GOLD</b>'}");
+
+        browser.signIn(url("a1"), "read");
+        browser.submit(SEARCH, "on-terms");
+
+        browser.sees("#account-schedule", "Schedule <b>GOLD</b>: house requirement 2,000.00, regulatory 1,000.00");
+    }
+
+    @Test
     void aTokenInALinkDoesNotSignIn() {
         try (Browser own = new Browser()) {
             own.open(url("a1") + "/#token=read");

@@ -90,6 +90,8 @@ class SpanFileTest {
             # Scans of 900 and 900, less half of 900 and half of 600.
             1 jun,-3 gas       | 1050
             1 jun,3 gas        | 1800
+            # Three futures against two GAS: 2700 + 600, less half of 900 and half of 600.
+            3 jun,-2 gas       | 2550
             # The calls' price risk is (1200 + 1040) / 2 - (80 - 120) / 2 = 1140. So 1200 + 600 - 570 - 300.
             -2 call,2 gas      | 930
             """)

@@ -121,6 +121,7 @@ class SchedulesTest {
         "instrument=X label=tech long_rate=1, only one of",
         "instrument=X, states no rate",
         "addon_rate=0.1, go together",
+        "stated_at=5, states no term",
         "minimum_equity=1; minimum_equity=2, differs"
     })
     void rowsThatAreUnclearAreBad(String rows, String cause) {

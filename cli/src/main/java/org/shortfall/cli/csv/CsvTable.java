@@ -202,7 +202,10 @@ public final class CsvTable {
 
     /** An account, an instrument or a source may have a trailer's label for its name. */
     private boolean isData(Trailer row) {
-        if (!layout.required().stream().filter(header.columns()::containsKey).allMatch(row::has)) {
+        if (row.isLabelledIn("schedule")
+                || !layout.required().stream()
+                        .filter(header.columns()::containsKey)
+                        .allMatch(row::has)) {
             return false;
         }
         return !row.isLabelledIn("account") || row.hasText("method") || isAccount.test(row.label());

@@ -1,13 +1,14 @@
 package org.shortfall.margin.nets;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
-import java.util.function.UnaryOperator;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.shortfall.margin.rules.Terms;
@@ -32,7 +33,8 @@ final class SpanCharges {
         final int account;
         final SpanPortfolio portfolio = new SpanPortfolio();
         final Int2IntHashMap sleeveByCurrency = new Int2IntHashMap(-1);
-        List<SpanCharge> posted = List.of();
+        /** What is in the totals, by cell. */
+        final Map<Integer, BigDecimal> posted = new HashMap<>();
 
         Holder(int account) {
             this.account = account;
@@ -66,8 +68,8 @@ final class SpanCharges {
     void withdraw(int sleeve) {
         Holder holder = byAccount.get(totals.account(sleeve));
         if (holder != null && outdated.add(holder)) {
-            post(holder, BigDecimal::negate);
-            holder.posted = List.of();
+            holder.posted.forEach((cell, amount) -> totals.add(cell, amount.negate()));
+            holder.posted.clear();
         }
     }
 
@@ -79,19 +81,19 @@ final class SpanCharges {
         for (Iterator<Holder> each = outdated.iterator(); each.hasNext(); each.remove()) {
             Holder holder = each.next();
             SpanPortfolio.Result margin = holder.portfolio.margin();
-            holder.posted = margin.charges();
-            post(holder, UnaryOperator.identity());
+            post(holder, margin.charges());
             flags.accept(margin.reasons(), holder.account);
         }
     }
 
-    private void post(Holder holder, UnaryOperator<BigDecimal> signed) {
-        for (SpanCharge charge : holder.posted) {
+    private void post(Holder holder, List<SpanCharge> charges) {
+        for (SpanCharge charge : charges) {
             int sleeve = holder.sleeveByCurrency.get(charge.currency());
-            totals.add(Totals.requirementCell(sleeve), signed.apply(charge.charge()));
+            holder.posted.merge(Totals.requirementCell(sleeve), charge.charge(), BigDecimal::add);
             if (totals.hasExempt(sleeve)) {
-                totals.add(totals.exemptCell(sleeve), signed.apply(charge.exempt()));
+                holder.posted.merge(totals.exemptCell(sleeve), charge.exempt(), BigDecimal::add);
             }
         }
+        holder.posted.forEach(totals::add);
     }
 }

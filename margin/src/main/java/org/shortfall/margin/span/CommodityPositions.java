@@ -68,9 +68,11 @@ final class CommodityPositions {
     }
 
     /** How many of the periods held are within this leg of a spread between commodities. */
-    long periodsIn(SpanSpread.Leg leg) {
-        return periods.keySet().stream()
-                .filter(period -> leg.covers(commodity.interTiers(), period))
-                .count();
+    int periodsIn(SpanSpread.Leg leg) {
+        return leg.period() == null && leg.tier() == 0
+                ? periods.size()
+                : (int) periods.keySet().stream()
+                        .filter(period -> leg.covers(commodity.interTiers(), period))
+                        .count();
     }
 }

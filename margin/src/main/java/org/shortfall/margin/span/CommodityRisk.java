@@ -3,7 +3,6 @@ package org.shortfall.margin.span;
 import static java.math.BigDecimal.ZERO;
 
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,8 +18,7 @@ import org.shortfall.model.span.SpanSpread.Leg;
 
 /** What one combined commodity is charged before credits between commodities, and what it can offer to those. */
 final class CommodityRisk {
-    /** Rounding down keeps a spread from using more delta than a leg has. */
-    static final MathContext PRECISION = new MathContext(18, RoundingMode.DOWN);
+    private static final int PLACES = 12;
 
     final SpanCharge charge;
 
@@ -60,9 +58,7 @@ final class CommodityRisk {
                 .add(held.losses[held.house.header().pairedScenarios().get(worst)])
                 .subtract(held.losses[0])
                 .subtract(held.losses[1]);
-        return netDelta.signum() == 0
-                ? ZERO
-                : twicePriceRisk.max(ZERO).divide(netDelta.multiply(BigDecimal.TWO), PRECISION);
+        return netDelta.signum() == 0 ? ZERO : quotient(twicePriceRisk.max(ZERO), netDelta.multiply(BigDecimal.TWO));
     }
 
     /** Forms the spreads between periods, and returns their charge. */
@@ -86,7 +82,7 @@ final class CommodityRisk {
             if (available.signum() == 0) {
                 return ZERO;
             }
-            BigDecimal possible = available.divide(leg.deltaPerSpread(), PRECISION);
+            BigDecimal possible = quotient(available, leg.deltaPerSpread());
             count = count == null ? possible : count.min(possible);
         }
         if (count == null) {
@@ -143,5 +139,10 @@ final class CommodityRisk {
 
     private static BigDecimal sum(Stream<BigDecimal> amounts) {
         return amounts.reduce(ZERO, BigDecimal::add);
+    }
+
+    /** Rounding down keeps a spread from using more delta than a leg has. */
+    static BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
+        return divisor.compareTo(BigDecimal.ONE) == 0 ? dividend : dividend.divide(divisor, PLACES, RoundingMode.DOWN);
     }
 }

@@ -3,6 +3,7 @@ package org.shortfall.margin.span;
 import static java.math.BigDecimal.ZERO;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,37 +34,42 @@ final class InterCredits {
     }
 
     private void form(SpanSpread spread) {
-        List<Leg> legs = spread.legs().stream()
-                .filter(leg ->
-                        held.containsKey(leg.commodity()) && positionsOf(leg).periodsIn(leg) > 0)
-                .toList();
-        if (!spread.method().equals(SpanSpread.WEIGHTED_CREDIT)) {
-            if (legs.size() > 1) {
-                leaveOut(legs, "spread method " + spread.method());
+        List<Leg> legsHeld = new ArrayList<>();
+        boolean coversAllPeriods = true;
+        for (Leg leg : spread.legs()) {
+            CommodityPositions positions = held.get(leg.commodity());
+            int periods = positions == null ? 0 : positions.periodsIn(leg);
+            if (positions != null && periods > 0) {
+                legsHeld.add(leg);
+                coversAllPeriods &= periods == positions.periods.size();
             }
-        } else if (legs.size() == spread.legs().size()) {
+        }
+        if (!spread.method().equals(SpanSpread.WEIGHTED_CREDIT)) {
+            if (legsHeld.size() > 1) {
+                leaveOut(legsHeld, "spread method " + spread.method());
+            }
+        } else if (legsHeld.size() == spread.legs().size()) {
             if (spread.rate().compareTo(BigDecimal.ONE) > 0) {
-                leaveOut(legs, "a credit rate above 1");
-            } else if (legs.stream()
-                    .anyMatch(leg -> positionsOf(leg).periodsIn(leg)
-                            < positionsOf(leg).periods.size())) {
-                leaveOut(legs, "a credit for only some of the periods held");
-            } else {
+                leaveOut(legsHeld, "a credit rate above 1");
+            } else if (!coversAllPeriods) {
+                leaveOut(legsHeld, "a credit for only some of the periods held");
+            } else if (hasSuitableDeltas(spread)) {
                 credit(spread);
             }
         }
     }
 
-    private void credit(SpanSpread spread) {
-        if (spread.legs().stream()
-                        .map(leg -> deltaOf(leg).signum() * (leg.onSideA() ? 1 : -1))
-                        .distinct()
-                        .count()
-                > 1) {
-            return;
+    private boolean hasSuitableDeltas(SpanSpread spread) {
+        int directions = 0;
+        for (Leg leg : spread.legs()) {
+            directions += deltaOf(leg).signum() * (leg.onSideA() ? 1 : -1);
         }
+        return Math.abs(directions) == spread.legs().size();
+    }
+
+    private void credit(SpanSpread spread) {
         BigDecimal count = spread.legs().stream()
-                .map(leg -> deltaOf(leg).abs().divide(leg.deltaPerSpread(), CommodityRisk.PRECISION))
+                .map(leg -> CommodityRisk.quotient(deltaOf(leg).abs(), leg.deltaPerSpread()))
                 .min(Comparator.naturalOrder())
                 .orElse(ZERO);
         for (Leg leg : spread.legs()) {

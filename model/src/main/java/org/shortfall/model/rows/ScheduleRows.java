@@ -100,7 +100,10 @@ public final class ScheduleRows {
                 stated(fields, "move_up", rate),
                 stated(fields, "addon_rate", rate),
                 stated(fields, "addon_above", column -> wholeDollars(column, fields.money(column))));
-        if (targets.isEmpty()) {
+        if (targets.isEmpty() && rates.equals(HouseRates.NONE) && !fields.has("minimum_equity")) {
+            throw new InvalidInputException(
+                    "it states no term. For a schedule that raises nothing, state a minimum_equity of 0");
+        } else if (targets.isEmpty()) {
             return new Row(Target.ALL, "", rates);
         }
         Row row = new Row(targets.getFirst(), fields.name(targets.getFirst().label()), rates);
