@@ -140,7 +140,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
             flushDue = false;
             changed = table.takeChanged();
             watermarkNs = table.watermarkNs();
-            pace.flushed((long) changed.length * targets.size(), System.nanoTime());
+            pace.flushed((long) changed.length * targets.size(), table.size(), System.nanoTime());
         }
         targets.forEach(target -> target.owe(changed, watermarkNs));
         parts.forget();

@@ -8,6 +8,11 @@ final class FlushPace {
     /** Counted once for each node that is sent the tick. */
     static final long VERY_BUSY_TICKS_PER_S = 2_500_000;
 
+    /** With this many instruments, a tick misses the cache at every stage, and epochs are far apart at a much lower rate. */
+    static final int MANY_INSTRUMENTS = 1 << 16;
+
+    private static final long VERY_BUSY_TICKS_PER_S_IF_MANY = 100_000;
+
     static final long VERY_BUSY_INTERVAL_NS = MILLISECONDS.toNanos(8);
 
     private final long usualIntervalNs;
@@ -26,9 +31,9 @@ final class FlushPace {
         return wasQuiet ? 0 : intervalNs - Math.floorMod(nowNs, intervalNs);
     }
 
-    void flushed(long ticksSent, long nowNs) {
-        boolean veryBusy =
-                ticksSent * (SECONDS.toNanos(1) / VERY_BUSY_TICKS_PER_S) > Math.max(usualIntervalNs, nowNs - flushedNs);
+    void flushed(long ticksSent, int instruments, long nowNs) {
+        long limitPerS = instruments < MANY_INSTRUMENTS ? VERY_BUSY_TICKS_PER_S : VERY_BUSY_TICKS_PER_S_IF_MANY;
+        boolean veryBusy = ticksSent * (SECONDS.toNanos(1) / limitPerS) > Math.max(usualIntervalNs, nowNs - flushedNs);
         intervalNs = veryBusy ? Math.max(usualIntervalNs, VERY_BUSY_INTERVAL_NS) : usualIntervalNs;
         flushedNs = nowNs;
     }

@@ -57,7 +57,7 @@ final class LeaderPace {
      * @param isWhole false if the rest of its marks follow in another
      */
     void committed(long cutAtNs, int marks, boolean isWhole, long nowNs) {
-        markWorkNs = Math.min(Timing.ROUND_NS, marks * NS_PER_MARK);
+        markWorkNs = marks * NS_PER_MARK;
         lastCutAtNs = cutAtNs;
         lastDelayNs = nowNs - cutAtNs;
         if (isWhole) {

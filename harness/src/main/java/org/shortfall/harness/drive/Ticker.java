@@ -23,8 +23,8 @@ final class Ticker extends Actor {
     private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 
     /**
-     * From this rate on a site has so many tickers that waking them costs more than their work, so each wakes only twice for each of its
-     * publishers' flushes. A tick's wait still runs from its scheduled time.
+     * From this rate on a site has so many tickers that waking them costs more than their work, so each wakes only once in a
+     * publisher's shortest interval. A tick's wait still runs from its scheduled time.
      */
     private static final long MANY_TICKS_PER_S = 5_000_000;
 
@@ -50,7 +50,7 @@ final class Ticker extends Actor {
         isAtMetroSite = stage.isAtMetroSite();
         paceNs = stage.highest(Load::ticksPerS) < MANY_TICKS_PER_S
                 ? Stage.PACE_NS
-                : Math.max(Stage.PACE_NS, FeedPublisher.DEFAULT_FLUSH_INTERVAL.toNanos() / 2);
+                : Math.max(Stage.PACE_NS, FeedPublisher.DEFAULT_FLUSH_INTERVAL.toNanos());
         feeds = feedIndexes.stream()
                 .map(index -> new Feed(index, interfaces, supply.take(index)))
                 .toList();
