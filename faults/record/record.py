@@ -40,7 +40,7 @@ from rig import Cluster, DAY, INF, Json, ROOT, iso, now, scope, shard_of, until
 
 FAULTS = (
     "kill term kill-site cold pause pause-site stutter stall cut cut one-way bridge flap lossy slow reset mute wipe restore backup flip rot amnesia "
-    "dark-swap dark-early dark-kill dark-term dark-wipe dark-restore"
+    "dark-swap dark-early dark-kill dark-term dark-wipe dark-restore slow-disk full-disk full-shard"
 )
 WITNESS_FAULTS = "kill-four wipe-witness site-disks dark-lose dark-site-disks lone-replica"
 QUICK = "kill term kill-site cold pause pause stutter cut cut one-way bridge flap flap mute wipe restore flip flip amnesia"  # --faults quick
@@ -61,6 +61,7 @@ for name, default in dict(
     ap.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
 ap.add_argument("--keep", action="store_true")
 ap.add_argument("--witnesses", action="store_true", help="nine voters for each shard")
+ap.add_argument("--tls", action="store_true", help="TLS on every connection")
 args = ap.parse_args()
 if args.witnesses and args.upgrade_from:
     ap.error("release 0.5.0 has no witnesses")
@@ -92,6 +93,7 @@ R, threads = (
     SimpleNamespace(
         H=H,
         running=True,
+        full_until=0,
         reading=True,
         subscribing=True,
         skip=args.skip.split(","),
@@ -128,7 +130,14 @@ def java(site: str, *words: object) -> Json | None:
     waiting[i := str(next(ids))] = box = queue.Queue()
     assert bridge.stdin
     os.write(bridge.stdin.fileno(), (" ".join(map(str, (i, site, *words))) + "\n").encode())
-    return box.get(timeout=150)
+    sent, reply = now(), box.get(timeout=150)
+    if reply != dict(status="full"):
+        return reply
+    # A shard with full disks refuses inputs, and its senders must try again (limits.md).
+    if sent > R.full_until + 5:
+        H["bad"].append(f"Outcomes: {words} was refused for a full disk, though all had room")
+    time.sleep(0.2)
+    return java(site, *words)
 
 
 def listen() -> None:
@@ -425,7 +434,7 @@ def reader(who: str, r: random.Random) -> None:
 def subscriber(who: str, r: random.Random) -> None:
     events, last = H["streams"].setdefault(who, []), None
     while R.subscribing:
-        conn = http.client.HTTPConnection("127.0.0.1", c.base[r.choice(c.names)] + 2, timeout=0.7)
+        conn = c.http_connection(r.choice(c.names), 0.7)
         try:
             conn.request(
                 "GET",
@@ -670,6 +679,21 @@ def fault(kind: str) -> str:
         c.links(kind, lambda k, s, a, b: site in (a, b))
         time.sleep(hold + 2)
         c.links(kind, lambda *_: False)
+    elif kind == "slow-disk":
+        c.disk_fault([node], "sync", f"{rnd.choice([200, 1200])} {data}")
+        time.sleep(hold + 3)
+        serves(of_shard[:3], f"the shard did not serve while the disk of {node} was slow")
+        c.disk_fault([node], "sync")
+    elif kind in ("full-disk", "full-shard"):  # Within the reserve, or too full for any write of the journal.
+        full = [node] if kind == "full-disk" else of_shard[:3]
+        R.full_until = INF if kind == "full-shard" else R.full_until
+        c.disk_fault(full, "free", str(rnd.choice([150, 50]) << 20))
+        time.sleep(hold + 4)
+        if kind == "full-disk":
+            serves(of_shard[:3], f"the shard did not serve while the disk of {node} was full")
+        c.disk_fault(full, "free")
+        R.full_until = min(R.full_until, now())
+        serves(of_shard[:3], "the shard did not serve once its disks had room")
     elif kind == "reset":
         for _ in range(6):
             c.links("reset", lambda *_: rnd.random() < 0.4)
@@ -1126,6 +1150,8 @@ with Cluster(
     keep=args.keep,
     before_start=add_fix,
     first_build=Path(args.upgrade_from or ROOT).resolve(),
+    witnesses=args.witnesses,
+    tls=args.tls,
 ) as c:
 
     def each_shard(*stems: str) -> list[str]:

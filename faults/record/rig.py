@@ -11,6 +11,7 @@ import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -108,7 +109,9 @@ class Cluster:
         before_start: Callable[["Cluster"], None] | None = None,
         first_build: Path = ROOT,
         witnesses: bool = False,
+        tls: bool = False,
     ) -> None:
+        self.trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
         self.first_build, self.upgraded = first_build, first_build == ROOT
         self.builds: dict[str, Path] = defaultdict(lambda: first_build)  # The build with which each node starts.
@@ -136,9 +139,12 @@ class Cluster:
         self.scratch = Path(tempfile.mkdtemp())
         self.dir = self.scratch / "cluster"
         try:
-            nine = ["--witnesses"] * bool(self.witnesses)
-            done = self.cli("init", self.dir, "--local", "--shards", self.shards, "--base-port", self.port, *nine)
+            done = self.cli("init", self.dir, *self._layout())
             assert done.returncode == 0, done
+            if self.trust:
+                self.trust.load_verify_locations(self.dir / "tls/ca.crt")
+            shim = HERE.parent / "fix/shim.c"
+            subprocess.run(["gcc", "-shared", "-fPIC", "-O1", "-o", self.scratch / "shim.so", shim], check=True)
             self.secret = (self.dir / "admin.token").read_text().strip()
             if self.before_start:
                 self.before_start(self)
@@ -151,6 +157,23 @@ class Cluster:
             self.__exit__()
             raise
         return self
+
+    def _layout(self) -> list[object]:
+        """The options of init. Only a topology file gives a cluster TLS."""
+        if not self.trust:
+            return [
+                "--local",
+                "--shards",
+                self.shards,
+                "--base-port",
+                self.port,
+                *["--witnesses"][: len(self.witnesses)],
+            ]
+        with (topology := self.scratch / "topology.toml").open("w") as toml:
+            for key, names in (("nodes", self.names), ("witnesses", self.witnesses)):
+                rows = [f"{{site='{n[0]}', shard={n[1]}, host='127.0.0.1', peer_port={self.base[n]}}}" for n in names]
+                toml.write(f"{key} = [{', '.join(rows)}]\n")
+        return ["--topology", topology]
 
     def __exit__(self, *_: object) -> None:
         self.closed = True
@@ -240,8 +263,29 @@ class Cluster:
                 [self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir],
                 stdout=log,
                 stderr=log,
-                env=dict(os.environ, SHORTFALL_JAVA_OPTS=opts, SHORTFALL_NO_BUILD="1"),
+                env=dict(
+                    os.environ,
+                    SHORTFALL_JAVA_OPTS=opts,
+                    SHORTFALL_NO_BUILD="1",
+                    LD_PRELOAD=str(self.scratch / "shim.so"),
+                    SHIM_DIR=str(self.scratch / f"disk-{name}"),
+                ),
             )
+
+    def disk_fault(self, names: list[str], fault: str, setting: str = "") -> None:
+        """../fix/shim.c lists the faults. No setting ends one."""
+        for name in names:
+            (folder := self.scratch / f"disk-{name}").mkdir(exist_ok=True)
+            (folder / fault).write_text(setting)
+
+    def http_connection(self, node: str, timeout: float) -> http.client.HTTPConnection:
+        if self.trust:
+            return http.client.HTTPSConnection("127.0.0.1", self.base[node] + 2, timeout=timeout, context=self.trust)
+        return http.client.HTTPConnection("127.0.0.1", self.base[node] + 2, timeout=timeout)
+
+    def fix_connection(self, node: str) -> socket.socket:
+        plain = socket.create_connection(("127.0.0.1", self.base[node] + 3), 1)
+        return self.trust.wrap_socket(plain, server_hostname="127.0.0.1") if self.trust else plain
 
     def kill(self, name: str, sig: int = signal.SIGKILL) -> None:
         p = self.procs.pop(name)
@@ -315,9 +359,7 @@ class Cluster:
         if conn and (owner is not self.procs.get(node) or now() - at > 20):
             conn.close()
             conn = None
-        owner, conn = self.procs.get(node), conn or http.client.HTTPConnection(
-            "127.0.0.1", self.base[node] + 2, timeout=timeout
-        )
+        owner, conn = self.procs.get(node), conn or self.http_connection(node, timeout)
         try:
             if conn.sock:
                 conn.sock.settimeout(timeout)
