@@ -99,6 +99,14 @@ class NineVotersTest {
     }
 
     @Test
+void entriesThatTheWitnessesHaveNotSyncedAreNotAcknowledged() {
+Scenario.playWithNine(it -> {
+it.simulation.witnesses.forEach(witness -> witness.diskStalledUntilNs = it.simulation.timeline.nowNs() + 2000 * MS);
+it.expectNoAcknowledgements();
+});
+}
+
+    @Test
     void aReplicaServesAlthoughBothItsWitnessesAreDown() {
         Scenario.playWithNine(it -> {
             it.simulation.siteOf(it.c).stream().skip(1).forEach(Machine::kill);
