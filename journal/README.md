@@ -108,7 +108,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [wait-to-know.md](wait-to-know.md): Shortening the wait from a fill to its answer.
 - [passing-epochs.md](passing-epochs.md): Why fills still wait behind an epoch.
 - [catching-up.md](catching-up.md): How a returning node copies the fill index, and catches up in an overload.
-- [nine-voters.md](nine-voters.md): A replica and two witnesses at each site: the protocol, its model, and how far it is built.
+- [nine-voters.md](nine-voters.md): A replica and two witnesses at each site: the protocol, its model, what building it changed, and its cost.
 - [start-up.md](start-up.md): From a start, or an outage, to fresh answers.
 - [stalls.md](stalls.md): Why all three nodes stopped at once.
 - [garbage.md](garbage.md): Collector pauses.

@@ -48,7 +48,8 @@ final class Attestations {
         }
         apply();
         if (voter.quorum().hasWitnesses()) {
-            passedOn = new Attestation(voter.random().nextLong(), isRecovery);
+            passedOn = new Attestation(
+                    voter.random().nextLong(), isRecovery, voter.log().end());
             passedOnAt = voter.clock().now();
             witnessBoots.clear();
             audibleWitnesses().forEach(link -> {
@@ -70,6 +71,9 @@ final class Attestations {
     void onReplicaAttested(Attestation attestation) {
         if (!attestation.equals(taken) && (attestation.isRecovery() || standing.trust() != Trust.DAMAGED)) {
             taken = attestation;
+            if (attestation.isRecovery()) {
+                roles.sites().standInFor(attestation.logEnd());
+            }
             apply();
         }
     }

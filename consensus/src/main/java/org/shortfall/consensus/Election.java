@@ -262,7 +262,7 @@ final class Election {
         } else if (takeTurnToSpeak()) {
             VoteScope scope = cast.claim == null ? null : sites.scopeFor(cast.claim);
             cast.candidate.send(
-                    new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust(), scope), cast.term);
+                    new Vote(sites.leastLogEnd(), voter.log().commitIndex(), standing.trust(), scope), cast.term);
             if (voter.quorum().hasWitnesses()) {
                 // The voters that have yet to choose need this one in their count of who has lost the leader.
                 voter.links().forEach(link -> link.send(ownPreVote(link.audible(), cast.term)));
@@ -376,11 +376,11 @@ final class Election {
                 && !awaitsFounding();
         return new PreVote(
                 forTerm,
-                voter.log().end(),
+                sites.leastLogEnd(),
                 standing.trust(),
                 able,
                 standing.willingToLead(),
-                voter.quorum().hasWitnesses() && voter.reachesAnElectorate(sites.claim()) ? sites.claim() : null);
+                sites.claimIfElectable());
     }
 
     private Candidate candidate(int id, PreVote preVote) {

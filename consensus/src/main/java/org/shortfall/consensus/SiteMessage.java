@@ -26,7 +26,7 @@ sealed interface SiteMessage extends Message {
     record PollEcho(long replicaBoot, long stamp) implements SiteMessage {}
 
     /** An operator has attested the sender, which is the recipient's replica. See {@link Attestations}. */
-    record Attestation(long id, boolean isRecovery) implements SiteMessage {}
+    record Attestation(long id, boolean isRecovery, LogEnd logEnd) implements SiteMessage {}
 
     /** One recipient of a {@link Relay}, with what differs between the recipients' copies. */
     record Addressee(int voter, long linkId, long pass) {}
@@ -53,7 +53,11 @@ sealed interface SiteMessage extends Message {
                 file.mode().writeTo(out.numbers(5, file.index(), file.term(), file.position(), file.sizeBytes()));
             case SitePoll m -> out.numbers(6, m.stamp());
             case PollEcho m -> out.numbers(7).id(m.replicaBoot()).numbers(m.stamp());
-            case Attestation m -> out.numbers(8).id(m.id()).flag(m.isRecovery());
+            case Attestation m ->
+                out.numbers(8)
+                        .id(m.id())
+                        .flag(m.isRecovery())
+                        .numbers(m.logEnd().term(), m.logEnd().index());
             case SiteAck m -> out.numbers(2, m.durableIndex());
             case Relay m -> {
                 out.numbers(3, m.addressees().size());
@@ -85,7 +89,7 @@ sealed interface SiteMessage extends Message {
                 new SnapshotReport(new Snapshot(in.number(), in.number(), in.number(), in.number(), SiteMode.read(in)));
             case 6 -> new SitePoll(in.number());
             case 7 -> new PollEcho(in.id(), in.number());
-            default -> new Attestation(in.id(), in.flag());
+            default -> new Attestation(in.id(), in.flag(), new LogEnd(in.number(), in.number()));
         };
     }
 }

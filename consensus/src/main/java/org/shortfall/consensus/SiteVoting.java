@@ -26,6 +26,7 @@ final class SiteVoting {
     private final Voter voter;
     private final Map<Integer, FloorReport> reports = new TreeMap<>();
     private @Nullable SiteMode overridden;
+    private LogEnd replicasLogEnd = new LogEnd(0, 0);
 
     SiteVoting(Voter voter) {
         this.voter = voter;
@@ -46,6 +47,27 @@ final class SiteVoting {
     Claim claim() {
         SiteMode mode = voter.log().mode();
         return new Claim(mode, mode.equals(overridden));
+    }
+
+    /** A recovery can make five empty voters verified. So a witness then votes as if it had its replica's log, which they could otherwise outvote. */
+    void standInFor(LogEnd logEnd) {
+        replicasLogEnd = logEnd;
+    }
+
+    /** This voter votes for no log that ends before this. */
+    LogEnd leastLogEnd() {
+        LogEnd own = voter.log().end();
+        return own.compareTo(replicasLogEnd) < 0 ? replicasLogEnd : own;
+    }
+
+    /** Null unless this voter is one of nine, and could win. */
+    @Nullable
+    Claim claimIfElectable() {
+        return voter.quorum().hasWitnesses()
+                        && leastLogEnd().equals(voter.log().end())
+                        && voter.reachesAnElectorate(claim())
+                ? claim()
+                : null;
     }
 
     /** Whether this voter is at one site of a pair, and hears nobody at the other. */

@@ -129,6 +129,28 @@ class NineVotersRecoveryTest {
         });
     }
 
+    /** The two overrides make five empty voters verified, which would be a majority. */
+    @Test
+    void aRecoveryFromOneReplicasBackupWaitsForThatReplica() {
+        Seeds.run(10, seed -> {
+            SimCluster cluster = started(seed);
+            cluster.runMs(200);
+            long saved = cluster.node(C).appliedIndex;
+            cluster.crash(ALL);
+            cluster.checker.allowsLoss = true;
+            IntStream.of(ALL).filter(id -> id != C).forEach(id -> cluster.disks[id] = SimDisk.empty());
+            cluster.disks[C].found = DiskState.DAMAGED;
+            cluster.start(ALL);
+            attest(cluster, C);
+            cluster.node(C).pause(2000 * MS);
+            attest(cluster, B);
+            assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+
+            awaitAllVerified(cluster);
+            assertThat(cluster.sequencer(A).lastIndex()).isGreaterThan(saved);
+        });
+    }
+
     @Test
     void theOverrideOfAPairWorksAlthoughTheWitnessesAreAheadOfTheirReplica() {
         Seeds.run(10, seed -> {

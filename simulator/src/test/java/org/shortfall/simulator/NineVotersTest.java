@@ -99,12 +99,13 @@ class NineVotersTest {
     }
 
     @Test
-void entriesThatTheWitnessesHaveNotSyncedAreNotAcknowledged() {
-Scenario.playWithNine(it -> {
-it.simulation.witnesses.forEach(witness -> witness.diskStalledUntilNs = it.simulation.timeline.nowNs() + 2000 * MS);
-it.expectNoAcknowledgements();
-});
-}
+    void entriesThatTheWitnessesHaveNotSyncedAreNotAcknowledged() {
+        Scenario.playWithNine(it -> {
+            it.simulation.witnesses.forEach(
+                    witness -> witness.diskStalledUntilNs = it.simulation.timeline.nowNs() + 2000 * MS);
+            it.expectNoAcknowledgements();
+        });
+    }
 
     @Test
     void aReplicaServesAlthoughBothItsWitnessesAreDown() {

@@ -23,6 +23,10 @@ public final class WitnessSeeding {
                 throw new StorageException(
                         "This node has already run with its witnesses. A witness that has lost its folder starts with an empty one, and catches up");
             }
+            if (source.disk() == DiskState.UNTRACED) {
+                throw new StorageException(
+                        "This node's data folder is a copy from release 0.4.0 or earlier. Let the node rebuild it before you add witnesses");
+            }
             // The mark comes first: if the replica could go on as one of three, the copies would fall behind what it
             // has acknowledged.
             ByteBuffer state = ByteBuffer.wrap(source.log().hardStateForNine(source.disk()));
