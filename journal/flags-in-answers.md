@@ -22,7 +22,8 @@ Now raising a flag notes the position that it touches (`PossibleUses`), and an a
 The crash rehearsal raises flags too, which cut the workers' deoptimizations in that second from 79 to 28.
 
 The first version noted every such position. A profile of real nodes showed that every mark is flagged `never_priced` while a book loads, so it noted the whole book and kept that memory.
-A list now stops at an account's lowest 30 marks.
+A list now stops at an account's lowest 30 marks, but only while an eighth of all marks are flagged. Cutting every list was worse: late ticks come and go by the hundred, and
+each wave sent the largest accounts through all their positions, which was 4% of an overloaded node's workers.
 
 ## On the wire
 

@@ -2,6 +2,7 @@ package org.shortfall.margin.engine;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.IntIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.Terms;
@@ -9,7 +10,7 @@ import org.shortfall.model.Reason;
 
 /**
  * For each account, the positions that may use a doubted mark. Each is noted when the doubt is raised or the position changes, and is
- * checked only when an answer has room for it. A list is cut short after the lowest few marks, as every mark is in doubt until its feed starts.
+ * checked only when an answer has room for it. While very many marks are in doubt, as before a feed starts, a list is cut short after the lowest few.
  * All of an account's positions are searched only if too few of those prove to be in use.
  */
 final class PossibleUses {
@@ -27,6 +28,7 @@ final class PossibleUses {
     private final Instruments instruments;
     private final BitSet doubted;
     private final Check check;
+    private final BooleanSupplier areMany;
     /** The accounts none of whose entries count as checked. */
     private final BitSet unchecked = new BitSet();
 
@@ -39,7 +41,8 @@ final class PossibleUses {
     }
 
     /** @param doubted the marks that are in doubt, which the caller keeps up to date */
-    PossibleUses(Instruments instruments, BitSet doubted, Check check) {
+    PossibleUses(Instruments instruments, BitSet doubted, Check check, BooleanSupplier areMany) {
+        this.areMany = areMany;
         this.instruments = instruments;
         this.doubted = doubted;
         this.check = check;
@@ -73,12 +76,12 @@ final class PossibleUses {
     private void tidy(long[] list) {
         Arrays.sort(list, FIRST, (int) list[END]);
         int end = FIRST;
-        int marks = 0;
+        int marksLeft = areMany.getAsBoolean() ? MOST_MARKS : Integer.MAX_VALUE;
         long previous = -1;
         for (int at = FIRST; at < list[END]; at++) {
             long entry = list[at];
             if ((entry | CHECKED) != (previous | CHECKED) && doubted.get(markOf(entry))) {
-                if (markOf(entry) != markOf(previous) && ++marks > MOST_MARKS) {
+                if (markOf(entry) != markOf(previous) && --marksLeft < 0) {
                     list[CUT_AT] = markOf(entry);
                     break;
                 }

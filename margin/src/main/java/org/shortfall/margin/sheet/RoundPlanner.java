@@ -20,6 +20,9 @@ final class RoundPlanner {
     private final BitSet inGroups = new BitSet();
     private final BitSet inOtherTiles = new BitSet();
 
+    /** Their nets enter a group only after the next round has swept, so that round need not sweep the groups for them. */
+    private final BitSet joiningGroups = new BitSet();
+
     private final BitSet changedTiles = new BitSet();
     private boolean hasGroupedChange;
     private int partialInARow;
@@ -30,13 +33,13 @@ final class RoundPlanner {
     }
 
     /** The instrument's rows have come into use, or it has new terms. */
-    void noteUse(int instrument) {
+    void noteUse(int instrument, boolean isJoiningGroup) {
         int head = catalogue.head(instrument);
         inUse.set(instrument);
         inUse.set(head);
         if (catalogue.group(instrument) != Catalogue.NO_GROUP) {
-            inGroups.set(instrument);
-            inGroups.set(head);
+            (isJoiningGroup ? joiningGroups : inGroups).set(instrument);
+            (isJoiningGroup ? joiningGroups : inGroups).set(head);
         }
         if (catalogue.terms(head).kind().isOption()) {
             inOtherTiles.set(head);
@@ -48,6 +51,13 @@ final class RoundPlanner {
     }
 
     Scope plan(Outdated outdated) {
+        Scope scope = choose(outdated);
+        inGroups.or(joiningGroups);
+        joiningGroups.clear();
+        return scope;
+    }
+
+    private Scope choose(Outdated outdated) {
         changedTiles.clear();
         hasGroupedChange = false;
         long budget = tiling.sum(Tile::work) / COST_OF_PARTIAL;
