@@ -12,7 +12,7 @@ those lots as supposed. The worker copies only those lots and their instruments,
 
 - The lots need not be closed under netting. A part of an unchanged set is subtracted and added again.
 - If the part's flags change, as when a trade closes a suspect position, the call starts again with every lot. An answer's reasons are ordered and cut short, so they can't be subtracted.
-- A move of every stock, or of an exchange rate, needs every lot. Past 16,384 lots it takes the old path, behind exports.
+- A move of every stock, or of an exchange rate, needs every lot. Past 16,384 lots it takes its turn with exports.
 - Calls take turns by account, 32 accounts at a time, and those of up to 256 lots have their own thread.
 
 The limit is one scan of the account's lots, about 1 ms for 300,000, plus 7 µs for each affected lot.
@@ -20,4 +20,8 @@ The limit is one scan of the account's lots, about 1 ms for 300,000, plus 7 µs 
 Booking the trade in the engine and undoing it was not built. It would be quicker, but a fault in it would corrupt live answers, and it can't suppose prices.
 
 `RandomWhatIfs` compares an excerpt with the whole calculation throughout `BookEqualsReferenceTest`. It found one mistake: a currency that had been redefined as an option on a repriced stock.
-[Timing every interface](interface-timings.md) has the figures.
+
+## A move of the largest account
+
+A move reprices every option that the account holds, so it can't take 5 ms. By the reference calculation it valued the account twice and kept every lot's working, and on a heap of 2.8 GB it once ended in a 503.
+A move with no trades now takes the path of a stress, which prices each instrument once, on the lent threads, and sums in longs. At scale 0.5, on four cores that also held three nodes and a feed, that took 0.35 s, 95% of it in pricing the market.
