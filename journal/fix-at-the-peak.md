@@ -66,7 +66,21 @@ A session whose lease lapses flags every account, and the benchmark's wait stays
    A node with FIX sessions in its configuration now keeps its copy current from its start. It asks for eight parts at once, and the thread for lists serves them. That took the wait only from 16 s to 14.
 2. **A lease's renewal waited behind the session's own fills,** in the client and at the leader. With one renewal in flight at a time, that wait counted twice. By arithmetic, a session with a backlog
    lapsed below some 80,000 reports a second, which is just what each of six gets while they catch up. Renewals now have a connection of their own. This was not timed at scale 1 when this entry was written.
-3. **The start is cold.** The code is not yet compiled, and each contract's first report goes to the general reader. This remains: offered far more than four cores can take, new sessions still lapse for their first few seconds.
+3. **The start is cold.** The code is not yet compiled, and each contract's first report goes to the general reader. For 60,000 instruments those first reports cost a session 1.3 s of CPU in all.
+
+A profile at scale 1 then showed why a short lapse lasted for tens of seconds, and what caused the first one.
+
+- **A gap was a flag on each account.** The ledger sent the workers one effect for each account to raise it, and another to clear it, which took the time that the session needed to catch up.
+  The open gaps now go to the workers as one shared list. Raising and clearing one allocated 835 bytes for each account, and now allocates under 16.
+- **Answers to TestRequests waited for an fsync** whenever the session's reserve of outgoing numbers ran out. The timer's thread now renews the reserve ahead of need.
+- **The benchmark started its sessions 2 to 3 s late,** because each built its own table of symbols while the run's clock was running.
+
+In the next run at scale 1, no answer was flagged for a gap.
+
+## The socket's thread
+
+QuickFIX/J's sockets use MINA, whose TLS allocates a buffer for each record. FIX connections now use Netty and BoringSSL, as every other port does, and QuickFIX/J keeps the session's rules.
+The thread took 1,550 ns and 1,540 bytes for a fill at 150,000 a second, and now takes 570 ns and 310 bytes at 350,000. The rates differ, so some of the gain in time is from larger reads.
 
 ## The venue model
 
@@ -87,6 +101,18 @@ The rule does not end the other known seeds, whose traces were read again. In 49
 reports as the old sequence had numbers. In 810083 and 810211 it loses its store before any report is journaled. Either sends just what a well-behaved venue sends, which other tests require to be quiet.
 Seed 501388 is a false flag of the known kind: two nodes die while the two shards stall in turn.
 
+Some 18,000 further seeds found four more losses with no flag, and a false flag. Each is now a case in `AnyVenueTest`.
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 2002809 | The reset used a number of a later connection, which the one that lost a report had not reached | A reset ends every connection before it that has no report to prove its sequence |
+| 2002341 | A Logout settled the loss of an earlier connection that was never proved to be continued | It settles only those that were |
+| 2002347 | A second copy that logged out and on again was taken to cover its own earlier break | Its coverage never reaches back over a break |
+| 2108288 | Only an unanswered Logon showed the reset, and the shards forgot it | They keep it until the connection that it may have ended is heard again or settled |
+| 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It does so whenever they tell |
+
+Seed 2008331 is another lost store. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.
+
 ## What failed
 
 - An account's first charged fill of a day went through all the rules, which seemed rare. With many accounts it was a ninth of the `ledger` thread's time. It is now taken from its bytes too.
@@ -95,7 +121,6 @@ Seed 501388 is a false flag of the known kind: two nodes die while the two shard
 ## Still slow
 
 - **A fill with a commission.** `bench --via fix --realistic` acknowledges each order, gives each fill a TradeID, and charges three in ten. A charged fill
-  leaves three notes and a posting of cash, some 5 µs in the `ledger` thread.
-- **The socket's thread** needs Netty's TLS in the place of MINA's.
-- **A contract's first report** in a session goes to the general reader. At scale 1 the reading thread took 6 µs for a fill over a session's first million.
+  leaves three notes and a posting of cash. Keeping the charge in the fill's own record would save 0.6 of the mix's 2.9 keys for a fill, an estimated 300 ns, so it was not built.
+- **A contract's first report** in each session goes to the general reader. A cache shared between sessions would save under 1.3 s of CPU for each, once, so it was not built.
 - A bust, a correction, a trade capture and a spread's summary still make their batch wait for the leader.
