@@ -101,7 +101,7 @@ The rule does not end the other known seeds, whose traces were read again. In 49
 reports as the old sequence had numbers. In 810083 and 810211 it loses its store before any report is journaled. Either sends just what a well-behaved venue sends, which other tests require to be quiet.
 Seed 501388 is a false flag of the known kind: two nodes die while the two shards stall in turn.
 
-Some 18,000 further seeds found four more losses with no flag, and a false flag. Each is now a case in `AnyVenueTest`.
+Some 20,000 further seeds found five more losses with no flag, and a false flag. Each is now a case in `AnyVenueTest`.
 
 | Seed | Cause | Rule |
 |---|---|---|
@@ -109,6 +109,7 @@ Some 18,000 further seeds found four more losses with no flag, and a false flag.
 | 2002341 | A Logout settled the loss of an earlier connection that was never proved to be continued | It settles only those that were |
 | 2002347 | A second copy that logged out and on again was taken to cover its own earlier break | Its coverage never reaches back over a break |
 | 2108288 | Only an unanswered Logon showed the reset, and the shards forgot it | They keep it until the connection that it may have ended is heard again or settled |
+| 2205238 | The same, but the Logon was cut or refused before the shards heard of it | Every authenticated Logon is journaled, answered or not |
 | 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It does so whenever they tell |
 
 Seed 2008331 is another lost store. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.

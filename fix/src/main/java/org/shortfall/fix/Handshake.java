@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -42,6 +43,8 @@ final class Handshake {
 
     private final Reporter reporter;
     private final Scheduler scheduler;
+    private final long lastLogonNs;
+    private final long latestCredibleNs;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> copies;
     private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> newer;
@@ -50,7 +53,10 @@ final class Handshake {
     private long toldNs;
     private long heldCharacters;
 
-    Handshake(FixConnection from, Runnable proceed, Reporter reporter, Scheduler scheduler) {
+    /** @param lastLogonNs the {@link #logonSentNs} of this node's last connection */
+    Handshake(FixConnection from, Runnable proceed, Reporter reporter, Scheduler scheduler, long lastLogonNs) {
+        this.lastLogonNs = lastLogonNs;
+        latestCredibleNs = scheduler.wallNs() + Duration.ofDays(1).toNanos();
         this.scheduler = scheduler;
         cameNs = scheduler.monotonicNs();
         this.from = from;
@@ -113,9 +119,15 @@ final class Handshake {
         return serial;
     }
 
-    /** Completes once every shard knows. */
+    /** Even a Logon that is never answered may be the only sign of a reset. Completes once no shard expects more of the connection. */
     CompletableFuture<?> abandon() {
-        return serial > 0 ? tell(State.ABANDONED).everywhere() : CompletableFuture.completedFuture(true);
+        if (serial > 0) {
+            return tell(State.ABANDONED).everywhere();
+        }
+        if (!held.isEmpty()) {
+            var _ = tell(State.ABANDONED);
+        }
+        return CompletableFuture.completedFuture(true);
     }
 
     private Reporter.Told tell(State state) {
@@ -140,11 +152,14 @@ final class Handshake {
         if (held.isEmpty()) {
             return 0;
         }
-        return copies().newest().stream()
+        long sentNs = Math.min(held.getFirst().sentNs(), latestCredibleNs);
+        return Stream.ofNullable(copies)
+                .flatMap(asked -> asked.getNow(Optional.empty()).stream())
+                .flatMap(answers -> answers.newest().stream())
                 .map(SessionCopy::latest)
                 .filter(other -> other.connection() != connection)
                 .mapToLong(other -> other.logonSentNs() + 1)
-                .reduce(Math.max(1, held.getFirst().sentNs()), Math::max);
+                .reduce(Math.max(lastLogonNs + 1, sentNs), Math::max);
     }
 
     /** Zero while a Logon that was dialled has no answer. */

@@ -85,7 +85,7 @@ final class ShardLine implements AutoCloseable {
 
     private void carry(Status status) throws InterruptedException {
         Acknowledged before = acknowledged.remove(status.connection());
-        if (before == null && status.state() == State.ABANDONED) {
+        if (before == null && status.state() == State.ABANDONED && status.logonNumber() == 0) {
             return;
         }
         SessionProgress.Timing timing = before == null

@@ -167,9 +167,10 @@ class AnyVenueTest {
         play(2002809, Conduct.RECKLESS);
     }
 
-    @Test
-    void aResetIsALossThoughOnlyAnUnansweredLogonShowedIt() {
-        play(2108288, Conduct.RECKLESS);
+    @ParameterizedTest
+    @ValueSource(longs = {2108288, 2205238})
+    void aResetIsALossThoughOnlyAnUnansweredLogonShowedIt(long seed) {
+        play(seed, Conduct.RECKLESS);
     }
 
     @Test
