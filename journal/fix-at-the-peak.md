@@ -66,7 +66,8 @@ A session whose lease lapses flags every account, and the benchmark's wait stays
    A node with FIX sessions in its configuration now keeps its copy current from its start. It asks for eight parts at once, and the thread for lists serves them. That took the wait only from 16 s to 14.
 2. **A lease's renewal waited behind the session's own fills,** in the client and at the leader. With one renewal in flight at a time, that wait counted twice. By arithmetic, a session with a backlog
    lapsed below some 80,000 reports a second, which is just what each of six gets while they catch up. Renewals now have a connection of their own. This was not timed at scale 1 when this entry was written.
-3. **The start is cold.** The code is not yet compiled, and each contract's first report goes to the general reader. For 60,000 instruments those first reports cost a session 1.3 s of CPU in all.
+3. **The start is cold.** The code is not yet compiled, and each contract's first report goes to the general reader. A node with FIX sessions now reads made-up reports as it starts.
+   At scale 1 that cut the CPU for a session's first 10,000 reports from 649 ms to 192, and for its first 50,000 from 1,003 to 343.
 
 A profile at scale 1 then showed why a short lapse lasted for tens of seconds, and what caused the first one.
 
@@ -123,5 +124,5 @@ Seed 2008331 is another lost store. Seed 2105044 is a false `conflict`, when two
 
 - **A fill with a commission.** `bench --via fix --realistic` acknowledges each order, gives each fill a TradeID, and charges three in ten. A charged fill
   leaves three notes and a posting of cash. Keeping the charge in the fill's own record would save 0.6 of the mix's 2.9 keys for a fill, an estimated 300 ns, so it was not built.
-- **A contract's first report** in each session goes to the general reader. A cache shared between sessions would save under 1.3 s of CPU for each, once, so it was not built.
+- **A contract's first report** in each session goes to the general reader. A cache shared between sessions would save about 0.5 s of CPU for each, once, so it was not built.
 - A bust, a correction, a trade capture and a spread's summary still make their batch wait for the leader.
