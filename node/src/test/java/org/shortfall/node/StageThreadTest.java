@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,27 @@ class StageThreadTest {
 
     @Test
     void queuedAndBorrowedTasksRunOneAtATimeAndInEachCallersOrder() throws InterruptedException {
+        checkOrderAndClose(stage);
+    }
+
+    @Test
+    void stagesThatCoverForEachOtherKeepTheirOwnOrders() throws Exception {
+        List<StageThread> stages = List.of(stage, new StageThread("second", Runnable::run), new StageThread("third", Runnable::run));
+        StageThread.coverForEachOther(stages);
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<Boolean>> checks = stages.stream()
+                    .map(each -> executor.submit(() -> {
+                        checkOrderAndClose(each);
+                        return true;
+                    }))
+                    .toList();
+            for (Future<Boolean> check : checks) {
+                check.get();
+            }
+        }
+    }
+
+    private static void checkOrderAndClose(StageThread stage) throws InterruptedException {
         List<Integer> unguarded = new ArrayList<>();
         List<Thread> callers = IntStream.range(0, CALLERS)
                 .mapToObj(caller -> Thread.ofPlatform().start(() -> {
