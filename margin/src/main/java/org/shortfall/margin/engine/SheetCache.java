@@ -171,6 +171,7 @@ final class SheetCache implements MarginCache {
             isInRound = false;
             changes.clear();
             engine.afterRound(member.scope());
+            member.helpOthers();
         }
         return progress;
     }

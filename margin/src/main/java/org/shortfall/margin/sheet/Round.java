@@ -1,5 +1,6 @@
 package org.shortfall.margin.sheet;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -23,6 +24,9 @@ final class Round {
 
     private final AtomicInteger unfinished;
 
+    /** By book, for a round that {@link #isSweptByOwners}. */
+    private final BookSweep[] sweeps;
+
     /** Whether a thread has found every tile claimed, and so may be asleep when one of them becomes ready to share. */
     volatile boolean hasIdleThreads;
 
@@ -34,6 +38,12 @@ final class Round {
         this.books = books;
         unclaimed = new AtomicIntegerArray(tiles.length);
         unfinished = new AtomicInteger(tiles.length * books);
+        sweeps = new BookSweep[books];
+        Arrays.setAll(sweeps, _ -> new BookSweep(tiles.length));
+    }
+
+    BookSweep sweepOf(int book) {
+        return sweeps[book];
     }
 
     /** Returns a tile that the caller must write, or {@link #NONE}. */

@@ -61,6 +61,25 @@ class TeamTest {
         assertThat(books.get(1).reprice(tick, 1)).isEqualTo(Progress.DONE);
     }
 
+    @Test
+    void aBookThatHasSweptItsOwnNetsSweepsThoseOfASlowerOne() {
+        Team ofOwners = new Team(2, 1, 0);
+        Book slow = new Book(ofOwners, () -> {});
+        Book quick = new Book(ofOwners, () -> {});
+        for (Book book : List.of(slow, quick)) {
+            book.activate(Version.CURRENT);
+            IntStream.range(0, 3).forEach(stock -> book.defineInstrument(stock, Fixtures.STOCK, ONE));
+            var _ = book.reprice(MarketDelta.NONE, Integer.MAX_VALUE);
+        }
+        assertThat(slow.reprice(MarketDelta.NONE, Integer.MAX_VALUE)).isEqualTo(Progress.DONE);
+        IntStream.range(0, 3).forEach(ofOwners.sheet()::useRulesRow);
+        MarketDelta ofThreeTiles = new MarketDelta(1, new int[] {0, 1, 2}, new long[] {2, 2, 2}, new int[0], new RiskVector[0]);
+
+        assertThat(slow.reprice(ofThreeTiles, 1)).isEqualTo(Progress.WAITING);
+        assertThat(quick.reprice(ofThreeTiles, Integer.MAX_VALUE)).isEqualTo(Progress.DONE);
+        assertThat(slow.reprice(ofThreeTiles, 1)).isEqualTo(Progress.DONE);
+    }
+
     private static MarketDelta tick(int instrument) {
         return new MarketDelta(1, new int[] {instrument}, new long[] {2 * ONE}, new int[0], new RiskVector[0]);
     }
