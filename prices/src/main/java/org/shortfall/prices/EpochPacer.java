@@ -20,10 +20,12 @@ final class EpochPacer {
      */
     private static final long BRISK_NS = LONGEST_NS / 2;
 
+    private static final long MOST_WORK_NS = 2 * LONGEST_NS;
     private static final int MOST_UNSWEPT = 4;
 
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
+    private long lastWorkNs = MOST_WORK_NS;
     private long roundWorkNs;
     private long roundNs = SHORTEST_NS;
     private long cutAtNs;
@@ -50,6 +52,7 @@ final class EpochPacer {
 
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
+        lastWorkNs = MOST_WORK_NS;
         roundWorkNs = 0;
         roundNs = SHORTEST_NS;
         cutAtNs = nowNs - LONGEST_NS;
@@ -57,10 +60,14 @@ final class EpochPacer {
         firstOfTerm = true;
     }
 
-    /** An epoch took the ledger's busiest thread this long. One that was dear is forgotten within a few rounds. */
+    /**
+     * An epoch took the ledger's busiest thread this long. It takes two slow epochs in a row to lengthen rounds, because a single one has
+     * usually met a garbage collection or lost its core, and the ticks behind it have waited long enough.
+     */
     void epochTook(long workNs) {
         Invariants.check(workNs >= 0, "an epoch took less than no time");
-        roundWorkNs += (Math.min(workNs, 2 * LONGEST_NS) - roundWorkNs) / 2;
+        roundWorkNs += (Math.min(workNs, lastWorkNs) - roundWorkNs) / 2;
+        lastWorkNs = Math.min(workNs, MOST_WORK_NS);
     }
 
     /** Any thread may call it. */

@@ -36,6 +36,14 @@ class EpochPacerTest {
     }
 
     @Test
+    void oneEpochThatMeetsAPauseLengthensNoRound() {
+        run(10, 0, 3);
+        pacer.epochTook(60 * MS);
+        pacer.proposed(time.nowNs + MS);
+        assertThat(pacer.intervalNs()).isEqualTo(25 * MS);
+    }
+
+    @Test
     void slowCommitsLengthenRounds() {
         run(1, 0, 100);
         assertThat(pacer.intervalNs()).isBetween(12 * MS, 26 * MS);
