@@ -82,7 +82,7 @@ as many samples as fills did. A search now looks again only at the range of inst
 
 ## Review
 
-A second reader, a model, read the sheet and most of the engine, and ran the two property tests 9,148 times on new seeds. Its own [test on free-running threads](prototypes/FreeRun.java.txt) found a wrong requirement once in 8,909 random days.
+A second reader, a model, read the sheet and most of the engine, and ran the two property tests 9,148 times on new seeds. Its own test on free-running threads, which is now `FreeRunningBooksTest`, found a wrong requirement once in 8,909 random days.
 A house multiplier that came between a fractional fill and the next valuation left a charge that never went away. The engine now settles its waiting changes first, and `WorkedAccountsTest` has the case.
 That class had also stopped reaching the engine, because it ran under version 1.
 
