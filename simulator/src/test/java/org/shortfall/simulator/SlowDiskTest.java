@@ -5,7 +5,6 @@ import static org.shortfall.simulator.Timeline.MS;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What waits at the leader while commits or workers are slow. */
 class SlowDiskTest {
@@ -25,8 +24,8 @@ class SlowDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void batchesWhoseCallerHasGoneLeaveTheLeadersQueue(boolean atTheLeader) {
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void batchesWhoseCallerHasGoneLeaveTheLeadersQueue(boolean atTheLeader, boolean linkBreaks) {
         Scenario.playAtFullSize(1, s -> {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = MS / 25);
             s.run(300);
@@ -34,6 +33,9 @@ class SlowDiskTest {
             Venue flood = new Venue(1, atTheLeader ? s.a : s.b, s.simulation.timeline).send(40_000, 10_000);
             s.run(20);
             flood.disconnect();
+            if (linkBreaks) {
+                s.simulation.network.reportBreak(0, 1);
+            }
             s.run(2500);
 
             assertThat(s.a.position() - before).isLessThan(25_000);
