@@ -27,7 +27,7 @@ final class StageThread implements CallerRunsExecutor, AutoCloseable {
 
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final Thread thread;
-    
+
     /** Set while tasks are waiting and nobody is running them. Whoever clears it must run them all. */
     private final AtomicBoolean isTurnOffered = new AtomicBoolean();
 

@@ -25,7 +25,8 @@ class StageThreadTest {
 
     @Test
     void stagesThatCoverForEachOtherKeepTheirOwnOrders() throws Exception {
-        List<StageThread> stages = List.of(stage, new StageThread("second", Runnable::run), new StageThread("third", Runnable::run));
+        List<StageThread> stages =
+                List.of(stage, new StageThread("second", Runnable::run), new StageThread("third", Runnable::run));
         StageThread.coverForEachOther(stages);
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Future<Boolean>> checks = stages.stream()

@@ -109,9 +109,12 @@ class FreeRunningBooksTest {
                 sometimes(5, this::changeTerms);
                 round(epoch);
                 trade();
-                book.sweep((account, value) -> inShortfall.set(account, value.margin().inShortfall())).finish();
+                book.sweep((account, value) ->
+                                inShortfall.set(account, value.margin().inShortfall()))
+                        .finish();
                 for (int account = 0; epoch % 4 == 0 && account < ACCOUNTS; account++) {
-                    assertThat(inShortfall.get(account)).isEqualTo(checkedValue(account).margin().inShortfall());
+                    assertThat(inShortfall.get(account))
+                            .isEqualTo(checkedValue(account).margin().inShortfall());
                 }
             }
         }
@@ -125,7 +128,8 @@ class FreeRunningBooksTest {
         private void addInstrument() {
             if (hasChains && market.nextInt(4) > 0) {
                 Kind kind = market.nextBoolean() ? Kind.CALL : Kind.PUT;
-                define(Fixtures.terms(kind, market.nextBoolean() ? 1 : 100, market.nextInt(3), marketInputs.price(Kind.STOCK))
+                define(Fixtures.terms(
+                                kind, market.nextBoolean() ? 1 : 100, market.nextInt(3), marketInputs.price(Kind.STOCK))
                         .withExpiryDay(marketInputs.expiryDay()));
             } else {
                 define(marketInputs.terms(instruments));
@@ -150,12 +154,17 @@ class FreeRunningBooksTest {
         }
 
         private void round(int epoch) throws InterruptedException {
-            int[] moved = market.ints(market.nextInt(4) == 0 ? instruments : market.nextInt(3), 0, instruments).toArray();
-            long[] marks = IntStream.of(moved).mapToLong(id -> marketInputs.nextMark(book.market().listing(id))).toArray();
+            int[] moved = market.ints(market.nextInt(4) == 0 ? instruments : market.nextInt(3), 0, instruments)
+                    .toArray();
+            long[] marks = IntStream.of(moved)
+                    .mapToLong(id -> marketInputs.nextMark(book.market().listing(id)))
+                    .toArray();
             MarketDelta delta = new MarketDelta(epoch, moved, marks, new int[0], new RiskVector[0]);
             for (Progress progress; (progress = book.reprice(delta, 1 + slices.nextInt(8))) != Progress.DONE; ) {
                 if (progress == Progress.WAITING) {
-                    assertThat(woken.tryAcquire(2, TimeUnit.MINUTES)).as("another book wakes this one").isTrue();
+                    assertThat(woken.tryAcquire(2, TimeUnit.MINUTES))
+                            .as("another book wakes this one")
+                            .isTrue();
                 }
                 if (slices.nextInt(40) == 0) {
                     var _ = checkedValue(slices.nextInt(ACCOUNTS));
@@ -169,7 +178,9 @@ class FreeRunningBooksTest {
             }
             long[] rows = new long[Book.FILL_WIDTH * own.nextInt(6)];
             for (int at = 0; at < rows.length; at += Book.FILL_WIDTH) {
-                int instrument = own.nextInt(3) == 0 ? instruments - 1 - own.nextInt(5) : own.nextInt(own.nextBoolean() ? 8 : instruments);
+                int instrument = own.nextInt(3) == 0
+                        ? instruments - 1 - own.nextInt(5)
+                        : own.nextInt(own.nextBoolean() ? 8 : instruments);
                 rows[at] = own.nextInt(ACCOUNTS);
                 rows[at + 1] = instrument;
                 rows[at + 2] = ownInputs.quantity();
@@ -188,7 +199,8 @@ class FreeRunningBooksTest {
         }
 
         private Valuation checkedValue(int account) {
-            Valuation expected = Reference.explain(book.holdings(account), book.market()).valuation();
+            Valuation expected =
+                    Reference.explain(book.holdings(account), book.market()).valuation();
             assertThat(book.value(account)).isEqualTo(expected);
             return expected;
         }

@@ -73,7 +73,8 @@ class TeamTest {
         }
         assertThat(slow.reprice(MarketDelta.NONE, Integer.MAX_VALUE)).isEqualTo(Progress.DONE);
         IntStream.range(0, 3).forEach(ofOwners.sheet()::useRulesRow);
-        MarketDelta ofThreeTiles = new MarketDelta(1, new int[] {0, 1, 2}, new long[] {2, 2, 2}, new int[0], new RiskVector[0]);
+        MarketDelta ofThreeTiles =
+                new MarketDelta(1, new int[] {0, 1, 2}, new long[] {2, 2, 2}, new int[0], new RiskVector[0]);
 
         assertThat(slow.reprice(ofThreeTiles, 1)).isEqualTo(Progress.WAITING);
         assertThat(quick.reprice(ofThreeTiles, Integer.MAX_VALUE)).isEqualTo(Progress.DONE);
