@@ -169,7 +169,13 @@ class MonthIT {
                     .redirectErrorStream(true)
                     .start();
             String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-            totals.add(Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)));
+            // The collector covers unused space with filler objects, whose size varies by megabytes.
+            long fillerBytes = histogram
+                    .lines()
+                    .filter(line -> line.contains("jdk.internal.vm.Filler"))
+                    .mapToLong(line -> Long.parseLong(line.strip().split(" +", -1)[2]))
+                    .sum();
+            totals.add(Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) - fillerBytes);
         }
         return totals;
     }
