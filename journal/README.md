@@ -16,6 +16,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [client-protocol.md](client-protocol.md): What passes between a client and a node.
 - [overload.md](overload.md): One fixed window on inputs, slow followers, the length of a round, and the adaptive windows that came before.
 - [admission-window.md](admission-window.md): Sizing that window by measured work, slow disks, and floods of undefined fills.
+- [overload-collapse.md](overload-collapse.md): Four feedbacks that made an overload lower a shard's capacity.
 - [resharding.md](resharding.md): Adding shards by forking one.
 - [firm-wide-inputs.md](firm-wide-inputs.md): One order, across shards, for terms and corporate actions.
 - [api-tokens.md](api-tokens.md): Revoking a token at three sites.

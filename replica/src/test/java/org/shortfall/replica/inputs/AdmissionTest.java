@@ -121,6 +121,26 @@ class AdmissionTest {
         assertThat(admission.leastRoundNs(WINDOW)).isEqualTo(75 * MS);
     }
 
+    @Test
+    void aLastingBacklogAlsoGainsFourWindows() {
+        admission.onProposed(1, 4 * WINDOW - 1, 3 * PATIENCE_NS);
+        admission.onProgress(1, 3 * PATIENCE_NS);
+        admission.onNoneWaiting();
+        admission.onPace(2, new Pace(0, 0, 0), 3 * PATIENCE_NS);
+
+        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 0, false", "60, 20, true", "100, 80, false"})
+    void aFollowerMayAlsoLagByTheTimeThatEpochsTake(long lagMs, long epochMs, boolean hasRoom) {
+        admission.onProposed(1, WINDOW, 0);
+        admission.onProgress(1, BURST_NS);
+        admission.onPace(1, new Pace(0, lagMs * MS, epochMs * MS), BURST_NS);
+
+        assertThat(admission.roomBytes(LIVE) > 0).isEqualTo(hasRoom);
+    }
+
     private void leaveAWindowToAFollower(long lagNs, long nowNs) {
         admission.onProposed(1, WINDOW, 0);
         admission.onProgress(1, nowNs);
