@@ -60,6 +60,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [suspect-marks.md](suspect-marks.md): Which marks and fills to doubt.
 - [cost-of-a-mark.md](cost-of-a-mark.md): What each mark costs a node.
 - [flat-desk.md](flat-desk.md): One row for each instrument in the price desk, and the relays of a node that lags.
+- [wide-book-in-nodes.md](wide-book-in-nodes.md): Why a million instruments collapsed real nodes: the open, split epochs, relays and the load generator.
 
 ## Margin
 
