@@ -6,7 +6,8 @@ import java.util.Arrays;
 
 /** A column of short texts, side by side in one array as UTF-8. */
 public final class Texts {
-    private static final int USUAL_BYTES = 20;
+    /** An option's OSI symbol has 21. */
+    private static final int USUAL_BYTES = 24;
 
     private byte[] bytes = {};
 

@@ -1,11 +1,9 @@
 package org.shortfall.harness.gateways;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,16 +29,21 @@ final class HttpFeed implements FeedPublisher {
 
     // Guarded by this object's lock.
     private final Map<String, Integer> handles = new HashMap<>();
-    private final List<String> names = new ArrayList<>();
+    /** One after another, by handle. Reading each from a string of its own took most of the time, in cache misses. */
+    private final WireText names = new WireText(HttpPoster.TIME_PATTERN);
+
     private final BitSet known = new BitSet();
     private final BitSet changed = new BitSet();
+    private int[] nameStarts = {0};
     private long[] prices = {};
     private long[] timesNs = {};
     private long watermarkNs;
 
     /** A copy of some ticks, so that they are written out with the lock free. */
     private static final class Message {
-        String[] names = {};
+        final WireText names = new WireText(HttpPoster.TIME_PATTERN);
+        int size;
+        int[] nameStarts = {0};
         long[] prices = {};
         long[] timesNs = {};
         long watermarkNs;
@@ -59,13 +62,15 @@ final class HttpFeed implements FeedPublisher {
 
     @Override
     public synchronized int handle(String instrument) {
-        if (names.size() == prices.length) {
-            prices = Arrays.copyOf(prices, 2 * names.size() + 1);
+        int next = handles.size();
+        if (next == prices.length) {
+            prices = Arrays.copyOf(prices, 2 * next + 1);
+            nameStarts = Arrays.copyOf(nameStarts, prices.length + 1);
             timesNs = Arrays.copyOf(timesNs, prices.length);
         }
         return handles.computeIfAbsent(instrument, _ -> {
-            names.add(instrument);
-            return names.size() - 1;
+            nameStarts[next + 1] = names.add(instrument).length();
+            return next;
         });
     }
 
@@ -118,11 +123,12 @@ final class HttpFeed implements FeedPublisher {
 
     private void publishAll() throws InterruptedException {
         WireText body = new WireText(HttpPoster.TIME_PATTERN);
+        Message message = new Message();
         boolean image = true;
         try (poster) {
             for (long sequence = 1; !closed; sequence++) {
                 long startNs = System.nanoTime();
-                Message message = take(image);
+                take(image, message);
                 if (message.watermarkNs > 0) {
                     Reply reply = poster.post(write(message, sequence, image, body));
                     image = reply.status() != HttpPoster.OK;
@@ -137,17 +143,25 @@ final class HttpFeed implements FeedPublisher {
         }
     }
 
-    private synchronized Message take(boolean image) {
+    private synchronized void take(boolean image, Message into) {
         known.or(changed);
-        int[] sent = (image ? known : changed).stream().toArray();
+        if (into.prices.length < prices.length) {
+            into.prices = new long[prices.length];
+            into.timesNs = new long[prices.length];
+            into.nameStarts = new int[nameStarts.length];
+        }
+        BitSet sent = image ? known : changed;
+        into.names.clear();
+        int row = 0;
+        for (int handle = sent.nextSetBit(0); handle >= 0; handle = sent.nextSetBit(handle + 1)) {
+            into.prices[row] = prices[handle];
+            into.timesNs[row] = timesNs[handle];
+            into.names.add(names, nameStarts[handle], nameStarts[handle + 1]);
+            into.nameStarts[++row] = into.names.length();
+        }
+        into.size = row;
+        into.watermarkNs = watermarkNs;
         changed.clear();
-        Message message = new Message();
-        message.names = Arrays.stream(sent).mapToObj(names::get).toArray(String[]::new);
-        message.prices = Arrays.stream(sent).mapToLong(handle -> prices[handle]).toArray();
-        message.timesNs =
-                Arrays.stream(sent).mapToLong(handle -> timesNs[handle]).toArray();
-        message.watermarkNs = watermarkNs;
-        return message;
     }
 
     private WireText write(Message message, long sequence, boolean image, WireText out) {
@@ -155,8 +169,10 @@ final class HttpFeed implements FeedPublisher {
         out.add("{\"feed\":\"").add(name).add("\",\"sequence\":").whole(sequence);
         out.add(",\"image\":").add(Boolean.toString(image)).add(",\"time\":\"").time(message.watermarkNs);
         out.add("Z\",\"ticks\":[");
-        for (int row = 0; row < message.names.length; row++) {
-            out.add(row == 0 ? "" : ",").add("{\"instrument\":\"").add(message.names[row]);
+        for (int row = 0; row < message.size; row++) {
+            out.add(row == 0 ? "" : ",")
+                    .add("{\"instrument\":\"")
+                    .add(message.names, message.nameStarts[row], message.nameStarts[row + 1]);
             out.add("\",\"price\":\"").price(message.prices[row]);
             out.add("\",\"time\":\"").time(message.timesNs[row]).add("Z\"}");
         }

@@ -48,6 +48,7 @@ final class HttpFills implements FillGateway {
     private void postAll(HttpPoster poster) throws InterruptedException {
         WireText body = new WireText(HttpPoster.TIME_PATTERN);
         try (poster) {
+            poster.connect();
             while (true) {
                 List<Parcel> parcels = outbox.take(Duration.ofDays(1));
                 body.clear();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.time.Duration;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** One kept-alive connection that posts JSON, for one thread. The JDK's client would hand each call between three. */
@@ -44,21 +45,36 @@ final class HttpPoster implements AutoCloseable {
     /** A connection that fails counts as a 503, and the next call goes to another node. */
     Reply post(WireText body) {
         try {
-            if (socket == null) {
-                socket = dialler.next(SILENCE);
-                in = new BufferedInputStream(socket.getInputStream());
-            }
             request.clear()
                     .add(head)
                     .whole(body.length())
                     .add("\r\n\r\n")
                     .add(body)
-                    .writeTo(socket.getOutputStream());
+                    .writeTo(connected().getOutputStream());
             return readReply();
         } catch (IOException e) {
             close();
             return new Reply(TRY_AGAIN, e.toString().getBytes(UTF_8));
         }
+    }
+
+    /** So that no call waits for the TLS handshake. If it fails, the first call tries again. */
+    void connect() {
+        try {
+            if (connected() instanceof SSLSocket secured) {
+                secured.startHandshake();
+            }
+        } catch (IOException _) {
+            close();
+        }
+    }
+
+    private Socket connected() throws IOException {
+        if (socket == null) {
+            socket = dialler.next(SILENCE);
+            in = new BufferedInputStream(socket.getInputStream());
+        }
+        return socket;
     }
 
     private Reply readReply() throws IOException {

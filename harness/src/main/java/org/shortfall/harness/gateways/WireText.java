@@ -54,8 +54,12 @@ final class WireText {
     }
 
     WireText add(WireText other) {
-        int at = claim(other.length);
-        System.arraycopy(other.bytes, 0, bytes, at, other.length);
+        return add(other, 0, other.length);
+    }
+
+    WireText add(WireText other, int from, int to) {
+        int at = claim(to - from);
+        System.arraycopy(other.bytes, from, bytes, at, to - from);
         return this;
     }
 
