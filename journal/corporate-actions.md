@@ -84,3 +84,13 @@ A row with no `type` whose new symbol is undefined looks exactly like a change o
 | Require `type` on every row | Refuses every ordinary file of symbol changes that worked before |
 | Flag any late action from before the row | Flags a reverse split that is loaded just after its own change of symbol, which is common |
 | Count the row as a join of two stocks once an earlier split, dividend or trade uses the new symbol | Chosen. An input under the old symbol has the same meaning in both readings |
+
+## Two more orders that new seeds found
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| -905916 | A statement from after the pay date was taken to include all of a late dividend. It could not include the part on shares that a later correction had added | The dividend is paid on each bust or correction since the statement or opening. If a split or a merger lies between, the account is flagged |
+| -901441 | A late merger flagged those who held the target's options at that moment. This position was still in suspense, so it was missed | The options themselves owe terms for each of the buyer's actions since the merger |
+
+In the second week the adjustment for the buyer's dividend had also been refused, because its option did not have that name yet. Splits and dividends under unknown names were remembered, and
+adjustments were not. They are now, and flag the holders once the name means an option.

@@ -26,11 +26,15 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
@@ -67,6 +71,36 @@ class LateActionOfBuyerTest {
 
         assertThat(doubts(desk, "A")).contains(LATE_SPLIT);
         save(new PriceConfirmation("Y", "kim", "reconciled", 100 * SECOND));
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theTargetsOptionsOweTermsForTheBuyersActionsSinceALateMerger(Action action) {
+        save(ContractDesk.call("C", "100", "25"));
+        save(action.of("Y", 50));
+        save(new Tick("X", price("100"), 99 * SECOND));
+        save(new Tick("Y", price("100"), 99 * SECOND));
+        save(Rows.of(RowKind.SYMBOL_CHANGES, "instrument=X new_symbol=Y type=merger effective=30"));
+        save(ContractDesk.adjustment("C", "C1", null, null, 30, 100));
+
+        save(Inputs.account("LATE", 0));
+        desk.fill("LATE", "C1", 1, "25", 40);
+
+        assertThat(doubts(desk, "LATE")).contains(Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void anAdjustmentThatCameBeforeItsNameFlagsTheHoldersUntilItIsSentAgain() {
+        ContractDesk.hold(desk, "A", ContractDesk.call("C", "100", "25"), 1);
+        OptionAdjustment second = ContractDesk.adjustment("C1", "C2", "99", null, 60, 100);
+        assertThat(desk.refusal(second)).contains("not defined");
+        restart(desk);
+
+        save(ContractDesk.adjustment("C", "C1", null, null, 30, 100));
+        assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+        save(second);
         assertThat(doubts(desk, "A")).isEmpty();
     }
 

@@ -30,10 +30,12 @@ import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
@@ -107,6 +109,24 @@ class MoneyByFieldsTest {
         reconcile(100, -100);
         desk.send(new CashMovement("bank", 2, "A", BigDecimal.TEN, "USD", 101 * HOUR));
         assertThat(causes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, false", "200, false", "50, true", "200, true"})
+    void anAmendmentAfterAStatementChangesADividendWhicheverComesFirst(long statedHour, boolean isBust) {
+        Fill bought = new Fill("s", 1, "A", "", "X", 10, 60 * ONE, 5 * HOUR);
+        Input amendment = isBust
+                ? new FillBust("s", 2, bought, 300 * HOUR)
+                : new FillCorrection("s", 2, bought, Quantity.of(30), 60 * ONE, 300 * HOUR);
+        for (List<Input> order : List.of(List.of(DIVIDEND, amendment), List.of(amendment, DIVIDEND))) {
+            sendAll(List.of(bought));
+            reconcile(statedHour, statedHour > 100 ? 110 : 0);
+
+            order.forEach(desk::send);
+
+            // Each share that was bought cost 60 and earned 1.
+            assertThat(desk.cash("A")).isEqualByComparingTo(BigDecimal.valueOf(1100 - (isBust ? 0 : 30 * 59L)));
+        }
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.StatedShares;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -315,6 +316,9 @@ public final class DividendPayer {
         Objects.requireNonNull(bySplit.get(true)).forEach(this::payInOldShares);
         for (Entry entry : payable) {
             payWhereStatementsLackedIt(entry);
+            if (state.versions.has(RuleChange.PAY_DATES)) {
+                payOnAmendmentsSinceStatements(entry);
+            }
             doubtIfTooLate(entry);
             doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
@@ -355,6 +359,47 @@ public final class DividendPayer {
                         entry.instrument(),
                         dividend.exTimeNs()),
                 state.recentFills.since(dividend.exTimeNs(), paying)));
+    }
+
+    /**
+     * An opening, or a statement from after the pay date, includes the dividend only on the trades as they stood at its cut-off. What a
+     * later bust or correction has changed is still owed.
+     */
+    private void payOnAmendmentsSinceStatements(Entry entry) {
+        Dividend dividend = entry.dividend();
+        long exTimeNs = dividend.exTimeNs();
+        if (!state.cutOffs.coversAny(exTimeNs)) {
+            return;
+        }
+        long payTimeNs = PayDates.payTimeOf(dividend, dividends.paid(entry.instrument()));
+        long paidNs = payTimeNs == 0 ? exTimeNs + Accrual.LONGEST_NS + 1 : payTimeNs;
+        BitSet stated = state.statedActions.accounts(account -> state.ownership.owns(account)
+                && state.cutOffs.coversCash(
+                        account, state.history.of(account).openedNs() < exTimeNs ? paidNs : exTimeNs));
+        stated.stream()
+                .forEach(account -> state.postings.of(account).forEach(posting -> {
+                    if (posting instanceof DatedPostings.Amended amended
+                            && amended.isAfter(state.cutOffs.of(account).cashNs())
+                            && amended.trade().timeNs() < exTimeNs) {
+                        payOnAmendment(entry, amended.trade());
+                    }
+                }));
+    }
+
+    /** A merger or a split between the trade and the ex time may have changed its shares, so that is flagged. */
+    private void payOnAmendment(Entry entry, DatedPostings.Traded trade) {
+        int stock = entry.instrument();
+        if (trade.instrument() == stock && !hasSplitSince(stock, trade.timeNs())) {
+            DividendPayment payment = payment(stock, List.of(entry.dividend()), false, true);
+            BigDecimal owed =
+                    payment.terms().worth(entry.dividend(), Quantity.toBigDecimal(trade.millionths()), trade.timeNs());
+            effects.toAccount(trade.account(), new AccountEffect.Cash(payment.currency(), owed));
+        } else if (state.names.instruments().survivor(trade.instrument()) == stock) {
+            effects.toAccount(
+                    trade.account(),
+                    new AccountEffect.Noted(
+                            state.statedActions.doubt(Reason.Cause.UNCLEAR_ORDER, stock, state.calendar.bodyNs())));
+        }
     }
 
     /** A split that comes late changes what was held at the ex times after it. */
@@ -462,13 +507,23 @@ public final class DividendPayer {
         }
     }
 
-    private void doubtPriceAndOptions(Entry entry) {
+    /** Whether a clearing house may have adjusted the stock's options for this dividend. */
+    public boolean mayAdjustOptions(int stock, Dividend dividend) {
+        return dividend.special() || lacksType(dividend) || isLarge(new Entry(stock, dividend));
+    }
+
+    private boolean isLarge(Entry entry) {
         Dividend dividend = entry.dividend();
         SplitHistory splits = state.adjustments.of(entry.instrument()).splits();
         long price = splits != null && isInAnyOrder() && hasSplitSince(entry.instrument(), dividend.exTimeNs())
                 ? splits.price(splits.eraAt(dividend.exTimeNs()))
                 : state.adjustments.marketMark(entry.instrument());
-        boolean isLarge = Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
+        return Math.abs(dividend.amount()) > price / LARGE_DIVIDENDS_IN_PRICE;
+    }
+
+    private void doubtPriceAndOptions(Entry entry) {
+        Dividend dividend = entry.dividend();
+        boolean isLarge = isLarge(entry);
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
         if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
             doubtOptions(entry);

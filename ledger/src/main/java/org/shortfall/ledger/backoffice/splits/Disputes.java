@@ -134,6 +134,7 @@ public final class Disputes implements Section {
             Stream<Input> named = switch (input) {
                 case SymbolChange it -> nameless.take(it.newSymbol(), nowNs);
                 case Alias it -> nameless.take(it.alias(), nowNs);
+                case OptionAdjustment it -> nameless.take(UnadjustedOptions.newNameOf(it), nowNs);
                 case Instrument _, InstrumentChange _ ->
                     nameless.take(FirmOrder.instrumentOf(input).orElseThrow(), nowNs)
                             .filter(action -> NamelessActions.timeOf(action) > nowNs);
@@ -151,6 +152,8 @@ public final class Disputes implements Section {
                 case Dividend it -> it.instrument();
                 case Expiry it -> it.instrument();
                 case SymbolChange it -> it.instrument();
+                case OptionAdjustment it
+                when state.versions.has(RuleChange.EARLY_ADJUSTMENTS_ARE_KEPT) -> it.instrument();
                 default -> null;
             };
             if (name != null

@@ -11,6 +11,7 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Input;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Split;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
@@ -44,7 +45,9 @@ public final class NamelessActions implements Section {
         if (old instanceof Split one && action instanceof Split other) {
             return one.source().equals(other.source()) && one.sequence() == other.sequence();
         }
-        return old.equals(action);
+        return old instanceof OptionAdjustment one && action instanceof OptionAdjustment other
+                ? other.repeats(one)
+                : old.equals(action);
     }
 
     /** Takes out the name's. An older one is more likely to be of another company that had the name. */
@@ -59,6 +62,7 @@ public final class NamelessActions implements Section {
         return switch (action) {
             case Split split -> split.effectiveNs();
             case Dividend dividend -> dividend.exTimeNs();
+            case OptionAdjustment adjustment -> adjustment.effectiveNs();
             default -> 0;
         };
     }
