@@ -109,6 +109,20 @@ class SchedulesTest {
         assertThat(requirement()).isEqualByComparingTo("25000");
     }
 
+    @Test
+    void aRowThatAMergerHasEndedDoesNotBlockItsSchedule() {
+        use("instrument=X long_rate=0.5 stated_at=20; long_rate=0.3", "rules");
+        desk.send(terms("Y kind=stock price=100"));
+        desk.send(Rows.of(RowKind.SYMBOL_CHANGES, "instrument=X new_symbol=Y type=merger"));
+
+        assertThat(desk.send(schedule("instrument=X long_rate=0.5 stated_at=20; long_rate=0.3")))
+                .isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.send(schedule("instrument=X long_rate=0.5 stated_at=30; long_rate=0.4")))
+                .isEqualTo(Outcome.SAVED);
+        restart(desk);
+        assertThat(requirement()).isEqualByComparingTo("40000");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"instrument=Y", "class=Y", "label=Tech"})
     void aRowThatAppliesToNothingRefusesItsSchedule(String target) {

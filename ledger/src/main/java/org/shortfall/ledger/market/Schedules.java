@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effects;
@@ -84,7 +86,7 @@ public final class Schedules implements Section {
         return put(new Stored(schedule, idsOf(schedule), schedule.statedAtNs()));
     }
 
-    /** A row that applies to nothing is most likely misspelt, and would leave its clients undercharged in silence. */
+    /** A row that applies to nothing is most likely misspelt, and would leave its clients undercharged in silence. One that the stored schedule has too has merely ended, as after a merger, and must not block a change. */
     private void requireKnownTargets(Schedule schedule) {
         Set<String> labels = new HashSet<>();
         if (schedule.rows().stream().anyMatch(row -> row.target() == Target.LABEL)) {
@@ -96,6 +98,10 @@ public final class Schedules implements Section {
             });
         }
         Set<String> seen = new HashSet<>();
+        Set<String> known = Stream.ofNullable(stored.get(schedule.name()))
+                .flatMap(old -> old.schedule.rows().stream())
+                .map(Row::describe)
+                .collect(Collectors.toSet());
         for (Row row : schedule.rows()) {
             int id = isById(row) ? names.id(row.name()) : Names.UNKNOWN;
             boolean applies = switch (row.target()) {
@@ -107,11 +113,11 @@ public final class Schedules implements Section {
                 case LABEL -> labels.contains(row.name());
                 case ALL -> true;
             };
-            if (!applies) {
+            if (!applies && !known.contains(row.describe())) {
                 throw new InvalidInputException(
                         "schedule %s: the row for %s applies to no stock, index or bond that is defined"
                                 .formatted(schedule.name(), row.describe()));
-            } else if (!seen.add(row.target() + " " + (isById(row) ? id : row.name()))) {
+            } else if (applies && !seen.add(row.target() + " " + (isById(row) ? id : row.name()))) {
                 throw new InvalidInputException(
                         "schedule %s has two rows for %s".formatted(schedule.name(), row.describe()));
             }
@@ -130,7 +136,8 @@ public final class Schedules implements Section {
 
     private List<Integer> idsOf(Schedule schedule) {
         return schedule.rows().stream()
-                .map(row -> isById(row) ? names.intern(row.name()) : Names.UNKNOWN)
+                .map(row ->
+                        isById(row) && !names.isOfBoughtStock(row.name()) ? names.intern(row.name()) : Names.UNKNOWN)
                 .toList();
     }
 
@@ -167,8 +174,12 @@ public final class Schedules implements Section {
 
     /** A row follows a stock that is renamed onto a symbol which was defined already. It does not pass to the buyer in a merger. */
     private void file(Row row, int id, Map<Integer, HouseRates> into) {
-        into.put(id, row.rates());
-        if (!names.survives(id) && !names.isOfBoughtStock(row.name())) {
+        if (id == Names.UNKNOWN) {
+            return;
+        }
+        if (names.survives(id)) {
+            into.put(id, row.rates());
+        } else if (!names.isOfBoughtStock(row.name())) {
             into.putIfAbsent(names.survivor(id), row.rates());
         }
     }

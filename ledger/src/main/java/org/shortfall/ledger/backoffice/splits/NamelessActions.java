@@ -44,10 +44,10 @@ public final class NamelessActions implements Section {
     private static boolean isResent(Input old, Input action) {
         if (old instanceof Split one && action instanceof Split other) {
             return one.source().equals(other.source()) && one.sequence() == other.sequence();
+        } else if (old instanceof OptionAdjustment one && action instanceof OptionAdjustment other) {
+            return other.repeats(one);
         }
-        return old instanceof OptionAdjustment one && action instanceof OptionAdjustment other
-                ? other.repeats(one)
-                : old.equals(action);
+        return old.equals(action);
     }
 
     /** Takes out the name's. An older one is more likely to be of another company that had the name. */
