@@ -8,7 +8,9 @@ import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.TickStream;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadInstruments;
+import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Mentions;
 
 /** The benchmark's ticks on some feeds, as the latest of each instrument in one stretch of time after another. */
 final class ConflatedTicks {
@@ -36,6 +38,20 @@ final class ConflatedTicks {
         return IntStream.range(0, workload.shape().feeds())
                 .mapToObj(feed -> new ConflatedTicks(workload, schedule, IntStream.of(feed), 1))
                 .toList();
+    }
+
+    /** The epoch in which each feed mentions all its instruments. */
+    static Epoch mentioningAll(Workload workload, long timeNs) {
+        WorkloadInstruments instruments = workload.instruments();
+        List<Mentions> images = IntStream.range(0, instruments.feeds())
+                .mapToObj(feed -> new Mentions(
+                        WorkloadInstruments.feedName(feed),
+                        IntStream.of(instruments.instrumentsOn(feed))
+                                .sorted()
+                                .boxed()
+                                .toList()))
+                .toList();
+        return new Epoch(timeNs, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), images);
     }
 
     /** What has changed since the last call. The time counts from the start. There is always a first part. */

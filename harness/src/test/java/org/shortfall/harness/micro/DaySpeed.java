@@ -63,7 +63,6 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
-import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
@@ -231,16 +230,7 @@ public final class DaySpeed implements LedgerListener, Valuations.Ages {
     private void prepare() {
         // The snapshot remembers the ids of the requests that loaded it.
         requests = Integer.MAX_VALUE;
-        WorkloadInstruments instruments = workload.instruments();
-        List<Mentions> images = IntStream.range(0, instruments.feeds())
-                .mapToObj(feed -> new Mentions(
-                        WorkloadInstruments.feedName(feed),
-                        IntStream.of(instruments.instrumentsOn(feed))
-                                .sorted()
-                                .boxed()
-                                .toList()))
-                .toList();
-        applyEpoch(new Epoch(NOON_NS + nowNs, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), images));
+        applyEpoch(ConflatedTicks.mentioningAll(workload, NOON_NS + nowNs));
         if (schedule.day() == Day.DOUBTS) {
             load(new DoubtsDay(workload).misprints(NOON_NS - MS).stream());
             load(new DoubtsDay(workload).opening(NOON_NS - MS / 2).stream());
