@@ -34,8 +34,9 @@ def witnesses(parent: int) -> list[tuple[float, int]]:
 
 with tempfile.TemporaryFile("w+") as out:
     bench = subprocess.Popen(list(map(str, command)), stdout=out, stderr=subprocess.PIPE, text=True)
-    line = ""
+    said = ""
     for line in bench.stderr or []:
+        said += line
         if line.startswith("Running for") and voters == "9":
             time.sleep(WARM_UP + 3)
             before = witnesses(bench.pid)
@@ -46,7 +47,12 @@ with tempfile.TemporaryFile("w+") as out:
             print(line.strip())
     bench.wait()
     out.seek(0)
-    report = json.loads(out.read() or sys.exit(line))
+    for crash in Path().glob("hs_err*.log"):
+        text = crash.read_text()
+        print(text[:300], text[text.find("Current thread") :][:1100])
+        said = said[said.rfind("shortfall:") :][:300]
+        crash.rename(crash.with_suffix(".read"))
+    report = json.loads(out.read() or sys.exit(said[-1700:]))
 for name, step in zip(("before", "during", "after"), report["steps"]):
     waits = {site: figures["waits"].get("fill_to_answer", {}) for site, figures in step["sites"].items()}
     print(
