@@ -1,7 +1,7 @@
 # Nine voters for a shard
 
 With three members, one dead metro machine moves every commit to the far link, and a dark site followed by a crash stops the shard. Nine voters, a replica and two journal-only witnesses at each site, avoid both.
-They are not offered yet. `Quorum` and the model are in the product, and so are the rules.
+[The manual](../docs/witnesses.md) says how to run them.
 
 ## The two designs
 
@@ -92,7 +92,8 @@ exhaustive searches allow one candidate at a time.
 All 17 planted bugs are caught. Fifteen lose a committed entry, and two elect two leaders.
 
 The random search once missed a violation in two million runs, so it is no proof.
-Reads, trimming, snapshots, eras, attesting a disk, `Founding` and the conversion were not modelled.
+Reads, trimming, snapshots, eras, attesting a disk, `Founding` and the conversion are not modelled, and nor is fencing. [Simulations](#how-it-was-tested) cover them.
+The model's override covers a whole site, as the product's does.
 
 ## Failure sequences
 
@@ -126,38 +127,87 @@ commits to the far link. Two dead members and the failure of another site stop t
 Design (2) has fewer machines, so it pauses less and stays at metro latency more often. But it is exposed until each swap completes, and it
 needs the boot lists and a site pair too, on top of membership change. Its safety was not checked.
 
-## The state of the work
-
-The `consensus` module runs nine voters. No real process has run them yet.
+## What building it changed
 
 | Part | Where |
 |---|---|
-| Floors, boot lists, elections and the override | `SiteVoting`, `Election.voteAmongNine`. A floor counts a separate `FloorReport`, which a voter with a pledge does not send |
-| Read proofs | `LeaderProofs`, `Leadership.proveOffice`, `SitePoll` |
+| Floors, boot lists and elections | `SiteVoting`, `Election.voteAmongNine` |
+| Fencing; the override | `FencingOfNine`; `Attestations` |
+| Read proofs | `LeaderProofs`, `Leadership.proveOffice` |
 | Relay and commit inference | `SiteRelay`, `SiteNotice`, `SiteAck`. Each follower keeps its own `Progress`, so the usual repair covers a dead relay |
-| The site pair | `SitePair`, `SiteMode`. An entry with an empty payload carries the mode, and so does `Snapshot` |
-| A witness's rules | `ReplicaSnapshots`, `Sequencer.laterLogStart`, `Following.takeOffer`. A witness stores a replica's `Snapshot` description with no file |
+| The site pair | `SitePair`, `SiteMode`. An entry with an empty payload carries the mode, and so does a snapshot's file name |
+| Trimming | `ReplicaSnapshots`, `Sequencer.laterLogStart`, `Following.takeOffer` |
+| The witness; the conversion | `Witness`, `WitnessNode`; `WitnessSeeding` |
 
-A hand-over among nine is an ordinary election, since the leader's one vote elects nobody. A voter waits up to 24 ms for the pre-votes of peers that it still hears, and repeats its own after it has voted.
+### Fencing
 
-These figures are from `NineVotersTest`, in simulated time, with 0.1% loss. The leader's site goes dark. Each is the median, 95th percentile and worst of 200 runs, in ms.
+With three members, any number that a peer gave a boot is a fence, because every boot hears both peers. Among nine a boot hears five of eight. A dark site may have numbered boots that died, and
+would then tell their successor that it had been replaced.
+
+| Option | Verdict |
+|---|---|
+| A large step when a boot settles, as a voucher takes among three | A boot can take the step, tell only the dark site, and die. Its successor reaches the same number or a lower one |
+| Each acknowledgement carries the sender's fences | Safe, but it adds bytes to every entry and is not needed: see below |
+| Two rounds. Five peers sync a number, and only then does it become a fence, which five peers sync before they report their terms | Chosen. It adds two syncs to a start |
+
+A leader counts acknowledgements by itself, so it must know the fence too. A replaced process can do harm only if its successor has voted as a verified voter. The leader that verified the successor knows of it.
+An earlier leader can no longer find four followers. A later one was elected by a voter that had stored the fence. So it is enough that votes carry the fences.
+
+A boot that a pair of sites vouches for has only four peers' word. Its fence reaches the third site by the greetings that also end the pair. That is no proof: it would fail if all those greetings were lost while entries got through.
+
+### A witness's log
+
+The first witness kept its log in memory, with a replica's limit of 512 MiB. A witness trims only to a snapshot that two sites have. So with a site dark and one more replica lost, which is the case that nine voters are for, the shard would have stopped after about 75 s at the peak.
+
+| Option | Verdict |
+|---|---|
+| Trim to the one replica's snapshot | Saved fills would then be at one site |
+| Trim only the memory, and keep the disk's copy for an operator | Safe, but a lost third replica would need a tool that nobody had ever run |
+| Map the payloads from a second file | It writes every byte twice |
+| Keep 16 bytes of each old entry in memory, and read the journal when a leading witness must send it | Chosen. The batch is simply a message that is late |
+
+### Other flaws in the first design
+
+- **A witness handed over only to a replica that was serving.** No replica's answers become fresh while a witness leads. Any verified replica with the whole log now relieves it.
+- **The best-ranked voter drew votes although it could reach only three others,** so nobody was elected, in 20 runs of 20. A voter now stands only while it is in touch with an electorate.
+  It can still draw votes in vain if some of those peers hear fewer than five voters themselves.
+- **A recovery from one backup made five empty voters verified,** and they elected an empty log if the restored replica paused. An attested witness now votes as if it had its replica's log.
+- **A witness could take its log's start from a history that a recovery had given up.** Reports of snapshots now hold within one era.
+- **An empty witness could wait for ever for a second snapshot,** if the next checkpoint needed its own vote. It now asks the replicas for one.
+- **A relayed entry skipped the check for a replaced leader.**
+- **A vote that arrived just after the election was ignored,** which cost its sender a round trip. In simulation, using it took the 95th percentile of the gap at C from 132 to 97 ms.
+
+## What nine voters cost
+
+In simulated time, with 0.1% loss, when the leader's site goes dark (`NineVotersTest`). Each is the median, 95th percentile and worst of 200 runs, in ms.
 
 | | Three | Nine |
 |---|---|---|
-| Gap at B | 121, 122, 126 | 131, 132, 168 |
-| Gap at C | 85, 87, 91 | 97, 132, 138 |
-| Oldest proof of being current at a surviving replica | 160, 165, 203 | 181, 185, 201 |
-| The same, before replicas polled their witnesses | | 216, 222, 271 |
-| Far-link bytes in a second with no fault, for 667 entries of 10 KB | 6.72 MB | 6.87 MB |
+| Gap at B | 121, 122, 126 | 130, 132, 132 |
+| Gap at C | 85, 87, 91 | 95, 97, 98 |
+| Oldest proof of being current at a surviving replica | 160, 165, 203 | 177, 188, 216 |
+| Far-link bytes in a second with no fault, for 667 entries of 10 KB | 6.72 MB | 6.91 MB |
 
-CPU has not been measured. `NineVotersSimulationTest` passed 2,000 new seeds of random faults, with old and empty disks at any one site. `NineVotersRulesTest` scripts each rule, and caught each of 14 bugs that I planted in the Java
-before the witnesses' rules and the polls were added. Thirteen were the model's. Its `FLOOR_ONE_SHORT`, `NO_BARRIER`, `STRIKE_ONE_DISK` and `OVERRIDDEN_SITE_RUNS` were not planted.
+The extra 9 ms are the wait for the dark site's witnesses, which can't be told from slow ones until they have missed a greeting.
 
-### What is left, in order
+On real processes, `prototypes/nine-voters-cost.py` runs the benchmark's peak on one machine of 32 cores, with all nine voters on one disk. Each row is one run.
 
-1. **Fencing is off among nine,** so a replaced machine that wakes up can vote again. A boot settles with five peers, and a sixth may have given a dead boot a higher number. `Fencing.VOUCHED_STEP` solves the same problem for a pair. `Fences` also stores exactly three members.
-2. **Attesting a disk, eras and `Founding`** have not been run with nine. `voteAmongNine` lacks the rule of `Candidate.loneClaimant`. The override has scripted tests only, and the attested voter wins only if no voter that it needs has a longer log.
-3. **The witness process.** Its log is still in memory. Its host must pull and discard committed entries, and store what `laterLogStart` and `installSnapshot` give it. An empty witness waits while only one replica has a snapshot at the leader's base.
-4. **A replica must store the mode with each snapshot** (`Sequencer.modeAt`). `SnapshotId` and `SnapshotTransfers.describe` lack it.
-5. `PeerRouter`, `PeerLinks`, `PeerMesh` and `MemberVersions` assume three members. `VoterStatus` explains its waits in terms of three, and `mayRestart` wants all eight peers in touch.
-6. The conversion, `init`, `up`, `status`, the alerts, the whole simulator and `shortfall check`.
+| | Fill p50 and p99 at B, ms | At C | Gap at B, ms | Far link, MB/s | Cores of the leader; of each other node; of each witness |
+|---|---|---|---|---|---|
+| Nine, no fault | 21, 74 | 59, 133 | | 6.9 | 5.3; 4.5; 0.32 |
+| Nine, the leader's site dark | 50, 319 | 53, 272 | 151 | 5.0 | |
+
+A site that catches up gets its entries three times over the far link, as its voters' streams are relayed only once they are level.
+
+## How it was tested
+
+| Check | What ran | Result |
+|---|---|---|
+| `NineVotersSimulationTest`: the sequencer alone, with old and empty disks and replaced machines that wake up | 200 seeds, and 800 new ones | Passed |
+| `RandomFaultsTest` with nine: the shipped replica and witness | 325 seeds, and 520 new ones | Passed |
+| `shortfall check --witnesses`, on four cores | Two runs of 12 faults each | One held every promise. The other's only complaint was the checker's own bug: it did not expect the note on a price that is five minutes old |
+| `record.py --witnesses`, on four cores | 10 faults | Every check held |
+| `WitnessesIT` | A conversion, the loss of two sites, and a reshard | Passed |
+
+`simulator/planted/nine-*` has six bugs. Random faults catch four. A witness that trims early and one that acknowledges before it syncs are caught by scripted runs; the second survived 250 random seeds.
+`shortfall check` was given two of the six, and caught both. With fencing taken out, `NineVotersSimulationTest` fails.

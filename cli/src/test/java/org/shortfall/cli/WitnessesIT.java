@@ -78,6 +78,25 @@ class WitnessesIT {
     }
 
     @Test
+    void copiesFromAConversionThatWasGivenUpAreRefused() throws Exception {
+        try (UpCluster cluster = new UpCluster(scratch, 1)) {
+            ClusterFolder ofThree = ClusterFolder.open(cluster.path);
+            cluster.output("add-witnesses");
+            ClusterFolder.save(cluster.path, ofThree.config());
+            lose(cluster, "a1", "b1", "c1");
+            for (NodeConfig node : ofThree.config().nodes()) {
+                Files.delete(cluster.path.resolve(node.name() + ".high-water"));
+                Node.initialise(ofThree, node);
+            }
+            cluster.up();
+            openBook(cluster);
+            cluster.close();
+
+            assertThat(cluster.run("add-witnesses").err()).contains("witness a1-w1 holds something other than a copy");
+        }
+    }
+
+    @Test
     void aClusterOfNineGrowsAndIsRecoveredFromItsLastSite() throws Exception {
         Path path = scratch.resolve("nine");
         Shell.output("init", path, "--local", "--witnesses", "--base-port", Topologies.freeBasePort());

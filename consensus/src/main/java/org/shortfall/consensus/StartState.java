@@ -77,9 +77,24 @@ public final class StartState {
     /** Gives the records of the entries after the snapshot, each with its entry's index, for another disk to begin with. */
     public void copyEntries(ObjLongConsumer<byte[]> records) {
         long commitIndex = snapshot.index() + committed.size();
-        Stream.concat(committed.stream(), fold.uncommitted().stream())
+        entries()
                 .forEach(entry -> records.accept(
                         new LogRecord.Appended(entry, Math.min(entry.index(), commitIndex)).encode(), entry.index()));
+    }
+
+    /** Whether both logs end in the same entry, and so agree. */
+    public boolean endsLike(StartState other) {
+        return end().equals(other.end());
+    }
+
+    private LogEnd end() {
+        return entries()
+                .map(entry -> new LogEnd(entry.term(), entry.index()))
+                .reduce(new LogEnd(snapshot.term(), snapshot.index()), (_, later) -> later);
+    }
+
+    private Stream<Entry> entries() {
+        return Stream.concat(committed.stream(), fold.uncommitted().stream());
     }
 
     EntryLog toLog(Settings settings) {

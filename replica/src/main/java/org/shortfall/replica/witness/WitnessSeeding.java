@@ -40,14 +40,14 @@ public final class WitnessSeeding {
     private static void copy(Recovered source, ByteBuffer state, String name, DataFolder witness) {
         Recovered found = Recovered.from(witness, Runnable::run, _ -> {});
         found.journal().close();
-        if (found.log().hasMetWitness()) {
-            throw new StorageException("Witness " + name
-                    + " was started before its journal was copied. Empty its data folder, and run this again");
-        }
-        if (found.disk() == DiskState.INTACT
-                && !found.log().isDamaged()
-                && found.log().isOfNineVoters()) {
-            return;
+        if (found.disk() != DiskState.EMPTY) {
+            if (found.log().endsLike(source.log())
+                    && state.equals(ByteBuffer.wrap(found.log().hardStateForNine(found.disk())))) {
+                return;
+            }
+            throw new StorageException(
+                    "The data folder of witness " + name
+                            + " holds something other than a copy of this node's present journal. Empty it, and run this again");
         }
         if (source.snapshot().index() > 0) {
             new WitnessFiles(witness).startLogAt(source.snapshot());
