@@ -37,6 +37,7 @@ final class Slab {
     private long[] words = new long[MARGIN];
     private int[] blocks = {};
     private int top;
+    private long wordsInUse;
 
     Slab(NetIndex index, Keys keys) {
         this.index = index;
@@ -95,6 +96,7 @@ final class Slab {
             move(block, length + length / 2 + 4 * width);
         }
         blocks[FIELDS * block + LENGTH] = length + width;
+        wordsInUse += width;
         index.put(key, Place.of(form, block, length));
         return start(block) + length;
     }
@@ -156,7 +158,15 @@ final class Slab {
             System.arraycopy(words, start + length, words, start + Place.offset(place), width);
             index.put(keys.of(block, words[start + length]), place);
         }
+        wordsInUse -= length(block) - length;
         blocks[FIELDS * block + LENGTH] = length;
+    }
+
+    /** Gives memory back, as after an expiry. Like {@link #append}, it may move every block. Packing visits each block, so those count as used. */
+    void shrinkIfMostlyEmpty() {
+        if (words.length > 8 * (wordsInUse + blocks.length + MARGIN)) {
+            pack(0);
+        }
     }
 
     private void move(int block, int room) {
