@@ -95,6 +95,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 ## Speed
 
+- [rounds-in-nodes.md](rounds-in-nodes.md): Where a fill and a tick wait in a node, and why workers help each other in a round.
 - [new-engine-in-nodes.md](new-engine-in-nodes.md): The first runs of the sheet engine in three nodes, and what they showed.
 - [ledger-threads.md](ledger-threads.md): How the ledger's work is shared among threads.
 - [small-core.md](small-core.md): A trading core apart from the back office, and why a fill's cost only halved.
