@@ -32,13 +32,18 @@ The node's compiler options cost at most 4%, and the Vector API's range checks n
 
 ## Workers that help each other
 
-Six settings took turns of 2 s in one run at scale 1. The machine was overloaded by other work, so only the order means anything. Figures are a round's length in ms, as p50 / p90.
+Six settings took turns of 2 s within one run at scale 1, before the fix for AVX2. We ran that once on a quiet host, where the floor's p99 was 13 ms, and once on a machine that other work had overloaded. Figures are ms.
 
-| Where workers run | Each on its own | Helping each other |
-|---|---|---|
-| Placed by the kernel | 39 / 72 | **23 / 51** |
-| Each on its own four cores, which the three nodes share | 47 / 129 | 33 / 64 |
-| Each on its own core | 47 / 134 | 36 / 88 |
+| Where workers run | Help | Quiet: a round, p50 / p90 | Fill, p99 | Tick, p99 | Overloaded: a round, p50 / p90 |
+|---|---|---|---|---|---|
+| Placed by the kernel | No | 12.2 / 17 | 44 | 69 | 39 / 72 |
+| **Placed by the kernel** | **Yes** | 10.5 / 13 | 30 | 61 | 23 / 51 |
+| Each on its own four cores, which the three nodes share | No | 12.4 / 18 | 49 | 77 | 47 / 129 |
+| The same | Yes | 10.7 / 13 | 38 | 65 | 33 / 64 |
+| Each on its own core | No | 12.5 / 17 | 45 | 72 | 47 / 134 |
+| The same | Yes | 11.0 / 14 | 41 | 64 | 36 / 88 |
+
+We had expected pinning to win, as it does [on a machine with few cores](balancing.md#keeping-workers-to-cores). It lost, so nodes that share a host still don't pin their workers.
 
 The two kinds of help were not timed apart. Helping with tiles costs about 2% more CPU when eight workers share four cores.
 
