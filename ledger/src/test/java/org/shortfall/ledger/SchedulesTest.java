@@ -123,6 +123,38 @@ class SchedulesTest {
         assertThat(requirement()).isEqualByComparingTo("40000");
     }
 
+    @Test
+    void aRowThatAMergerHasEndedStaysSoWhenItsTickerIsReused() {
+        use("instrument=X long_rate=0.5", "rules");
+
+        assertThat(desk.rig
+                        .apply(
+                                terms("Y kind=stock price=100"),
+                                terms("Z kind=stock price=100"),
+                                symbolChange("X new_symbol=Y type=merger effective=100"),
+                                symbolChange("Z new_symbol=X type=rename effective=500"))
+                        .outcomes())
+                .containsOnly(Outcome.SAVED);
+
+        assertThat(requirement()).isEqualByComparingTo("25000");
+    }
+
+    @Test
+    void aRowFollowsARenameInWhichTheNewSymbolsInstrumentGoesOn() {
+        use("instrument=X long_rate=0.5", "rules");
+        desk.send(ContractDesk.split(1, 2, 1, NOW_S, NOW_S));
+        desk.send(terms("Y kind=stock price=50"));
+
+        assertThat(desk.send(symbolChange("X new_symbol=Y type=rename"))).isEqualTo(Outcome.SAVED);
+
+        restart(desk);
+        assertThat(requirement()).isEqualByComparingTo("50000");
+    }
+
+    private static Input symbolChange(String cells) {
+        return Rows.of(RowKind.SYMBOL_CHANGES, "instrument=" + cells);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"instrument=Y", "class=Y", "label=Tech"})
     void aRowThatAppliesToNothingRefusesItsSchedule(String target) {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.market;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Schedules implements Section {
     private static final int MOST = 10_000;
     private static final Set<Kind> KINDS_WITH_RATES = Set.of(Kind.STOCK, Kind.INDEX, Kind.BOND);
 
-    /** For each row, {@code ids} has its instrument or class, or else {@link Names#UNKNOWN}. */
+    /** For each row, {@code ids} has its instrument or class, or {@link Names#UNKNOWN} if it names neither or has ended. */
     private record Stored(Schedule schedule, List<Integer> ids, long statedAtNs) {}
 
     private final InstrumentTable instruments;
@@ -44,8 +45,6 @@ public final class Schedules implements Section {
 
     /** Other threads share it, so each change makes a new map. */
     private Map<String, HouseSchedule> inForce = Map.of();
-
-    private boolean haveNamesChanged;
 
     Schedules(InstrumentTable instruments, InstrumentNames names, Effects effects) {
         this.instruments = instruments;
@@ -162,37 +161,40 @@ public final class Schedules implements Section {
         for (int i = 0; i < entry.ids.size(); i++) {
             Row row = entry.schedule.rows().get(i);
             switch (row.target()) {
-                case INSTRUMENT -> file(row, entry.ids.get(i), byInstrument);
-                case CLASS -> file(row, entry.ids.get(i), byClass);
+                case INSTRUMENT -> byInstrument.put(entry.ids.get(i), row.rates());
+                case CLASS -> byClass.put(entry.ids.get(i), row.rates());
                 case LABEL -> byLabel.put(row.name(), row.rates());
                 case ALL -> ofAll = row.rates();
             }
         }
+        byInstrument.remove(Names.UNKNOWN);
+        byClass.remove(Names.UNKNOWN);
         return new HouseSchedule(
                 entry.schedule.minimumEquity().stripTrailingZeros(), byInstrument, byClass, byLabel, ofAll);
     }
 
-    /** A row follows a stock that is renamed onto a symbol which was defined already. It does not pass to the buyer in a merger. */
-    private void file(Row row, int id, Map<Integer, HouseRates> into) {
-        if (id == Names.UNKNOWN) {
-            return;
-        }
-        if (names.survives(id)) {
-            into.put(id, row.rates());
-        } else if (!names.isOfBoughtStock(row.name())) {
-            into.putIfAbsent(names.survivor(id), row.rates());
-        }
-    }
-
-    void namesChanged() {
-        haveNamesChanged = true;
-    }
-
-    /** Ends a body. */
-    public void followNames() {
-        if (haveNamesChanged) {
-            haveNamesChanged = false;
-            List.copyOf(stored.values()).forEach(this::put);
+    /**
+     * Moves an instrument's rows, and those of its class, to the instrument that it has been joined with. A row ends instead if that has one of its own.
+     *
+     * @param to {@link Names#UNKNOWN} for a merger, in which the target's rows do not pass to its buyer
+     */
+    public void move(int from, int to) {
+        for (Stored entry : List.copyOf(stored.values())) {
+            if (entry.ids.contains(from)) {
+                HouseSchedule present = resolve(entry);
+                List<Integer> ids = new ArrayList<>(entry.ids);
+                for (int i = 0; i < ids.size(); i++) {
+                    boolean isOfClass = entry.schedule.rows().get(i).target() == Target.CLASS;
+                    if (ids.get(i) == from) {
+                        ids.set(
+                                i,
+                                (isOfClass ? present.byClass() : present.byInstrument()).containsKey(to)
+                                        ? Names.UNKNOWN
+                                        : to);
+                    }
+                }
+                put(new Stored(entry.schedule, ids, entry.statedAtNs));
+            }
         }
     }
 
