@@ -111,12 +111,14 @@ Some 20,000 further seeds found five more losses with no flag, and a false flag.
 | 2002347 | A second copy that logged out and on again was taken to cover its own earlier break | Its coverage never reaches back over a break |
 | 2108288 | Only an unanswered Logon showed the reset, and the shards forgot it | They keep it until the connection that it may have ended is heard again or settled |
 | 2205238 | The same, but the Logon was cut or refused before the shards heard of it | Every authenticated Logon is journaled, answered or not |
-| 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It does so whenever they tell |
+| 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It also does once the sequence, with a report in it, is judged to be the same |
 
-Seed 2008331 is another lost store. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.
+Seed 2008331 is another lost store, and 2301676 another reset after a Logout. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.
 
 ## What failed
 
+- The first fix for seed 2107634 let any GapFill over a Logon account for its connection. With two copies, that kept the shards from judging a loss, and seeds 2303426 and 2308196 lost a fill with no flag.
+- A busy session sends about 800 batches a second. Spacing them 3 ms apart left the node's CPU as it was: 12.6 and 12.8 µs for a fill at 120,000 a second, against 12.1 and 13.0.
 - An account's first charged fill of a day went through all the rules, which seemed rare. With many accounts it was a ninth of the `ledger` thread's time. It is now taken from its bytes too.
 - Pooling MINA's buffers saved nothing. Two thirds of the socket thread's 1,450 bytes are a buffer that MINA's TLS makes for each record, by a path that the pool does not reach.
 

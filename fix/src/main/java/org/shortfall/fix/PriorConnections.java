@@ -111,7 +111,7 @@ final class PriorConnections {
     /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this sequence. */
     void onNoReports(int first, int to) {
         skipped.add(first, Math.min(to, logonNumber));
-        takeUpSkippedLogons();
+        takeUpSkippedLogons(late);
         takeUp(each -> each.isOpening()
                 && first < logonNumber
                 && (each.logonNumber == 0 || (first <= each.logonNumber && each.logonNumber < to)));
@@ -160,6 +160,9 @@ final class PriorConnections {
     void onSameSequence() {
         if (basis != null && (isProved || !hasRival(basis))) {
             Landmark proved = basis.bookmark.landmark();
+            if (proved.isKnown()) {
+                takeUpSkippedLogons(earlier);
+            }
             // The node's own file may be further on with a connection than the journal is.
             takeUp(each -> each.isOpening()
                     && each.isOurs
@@ -207,10 +210,10 @@ final class PriorConnections {
         takeUp(late, each -> each.bookmark.landmark().equals(report));
     }
 
-    /** A connection that brought only its Logon is of this sequence if that number had no report, whenever the shards told of it. */
-    private void takeUpSkippedLogons() {
+    /** A connection that brought only its Logon is of this sequence if that number had no report. */
+    private void takeUpSkippedLogons(List<Earlier> among) {
         takeUp(
-                known().toList(),
+                among,
                 each -> !each.bookmark.landmark().isKnown()
                         && each.bookmark.next() <= each.logonNumber + 1
                         && skipped.contains(each.logonNumber));
@@ -226,7 +229,7 @@ final class PriorConnections {
                 .toList();
         late.addAll(news);
         news.stream().filter(each -> continued.contains(each.connection)).forEach(this::addContinued);
-        takeUpSkippedLogons();
+        takeUpSkippedLogons(late);
         return !news.isEmpty();
     }
 

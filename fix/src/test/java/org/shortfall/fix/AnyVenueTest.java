@@ -178,9 +178,9 @@ class AnyVenueTest {
         play(2107634, Conduct.WELL_BEHAVED);
     }
 
-    /** A copy reconnects twice with no proof; a copy that had a break logs out and on again within one lease. */
+    /** A copy reconnects twice with no proof; a copy that had a break logs out and on again within one lease; both gap-fill their absences. */
     @ParameterizedTest
-    @CsvSource({"2002341, RECKLESS", "2002347, UNRULY"})
+    @CsvSource({"2002341, RECKLESS", "2002347, UNRULY", "2308196, RECKLESS"})
     void aReportThatBothCopiesLostIsALoss(long seed, Conduct conduct) {
         try (VenueRun run = new VenueRun(seed, conduct, ModelTrades::new, 2)) {
             assertThat(run.play()).isZero();
