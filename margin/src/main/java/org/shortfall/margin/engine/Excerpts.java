@@ -1,4 +1,5 @@
 package org.shortfall.margin.engine;
+import org.shortfall.margin.accounts.Lots;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,15 +38,13 @@ record Excerpts(Instruments instruments, AccountStore accounts, MarginCache cach
                         id -> instruments.isDefined(id) && instruments.terms(id).isBySpan());
         AccountState state = accounts.get(account);
         List<Lot> lots = new ArrayList<>();
-        state.lots.forEach((instrument, book, _, quantity) -> {
+        Lots.Visitor copy = (instrument, book, _, quantity) -> {
             if (quantity != 0
                     && (isWhole
                             || wanted.get(instrument)
                             || (wantsSpan && instruments.terms(instrument).isBySpan()))
                     && lots.size() <= mostLots) {
-                lots.add(new Lot(instrument, book, state.lots.exact(instrument, book, quantity)));
-            }
-        });
+                lots.add(new Lot(instrument, book, state.lots.exact(instrument, book, quantity))); } }; if (isWhole || wantsSpan) { state.lots.forEach(copy); } else { state.lots.forEachIn(wanted, copy); }
         if (lots.size() > mostLots) {
             return null;
         }

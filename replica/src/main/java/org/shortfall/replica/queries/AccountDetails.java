@@ -1,4 +1,5 @@
 package org.shortfall.replica.queries;
+import java.util.function.BiConsumer;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ final class AccountDetails {
     private final Breakdown breakdown;
     private final Map<Integer, BigDecimal> usdPerUnit = new HashMap<>();
 
-    private record Ranked<T>(T item, BigDecimal usd) {}
+    
 
     private AccountDetails(AccountCopy copy) {
         this.copy = copy;
@@ -62,16 +63,16 @@ final class AccountDetails {
     private AccountDetail describe(Query.Detail query, Function<TaggedValuation, Answer> aging) {
         Map<String, BigDecimal> cash = new TreeMap<>();
         breakdown.currencies().forEach(each -> cash.put(currency(each.currency()), each.cash()));
-        List<Ranked<AccountDetail.Position>> positions = positions();
         NameSearch search = query.search();
-        List<Ranked<AccountDetail.BookTotal>> books = books(positions, search);
-        positions.removeIf(each -> !search.finds(each.item().instrument())
-                && !search.finds(each.item().book()));
-        List<Ranked<Supplier<AccountDetail.Charge>>> charges = charges(query);
-        List<AccountDetail.BookTotal> booksShown = page(books, query);
-        List<AccountDetail.Position> positionsShown = page(positions, query);
-        List<AccountDetail.Charge> chargesShown =
-                page(charges, query).stream().map(Supplier::get).toList();
+RankedPage<AccountDetail.Position> positions = new RankedPage<>(query.offset(), query.limit());
+Map<String, AccountDetail.BookTotal> totals = new TreeMap<>();
+forEachPosition((position, usd) -> {
+ totals.merge(position.book(), new AccountDetail.BookTotal(position.book(), 1, usd), (sum, one) -> new AccountDetail.BookTotal(sum.book(), sum.positions() + 1, sum.value().add(one.value())));
+ if (search.finds(position.instrument()) || search.finds(position.book())) { positions.add(position, usd); }
+});
+RankedPage<AccountDetail.BookTotal> books = new RankedPage<>(query.offset(), query.limit());
+totals.values().stream().filter(total -> search.finds(total.book())).forEach(total -> books.add(total, total.value()));
+RankedPage<Supplier<AccountDetail.Charge>> charges = charges(query);
         TrustedMarket trusted = new TrustedMarket(copy.market());
         List<AccountDetail.Stake> stakes = stakes(trusted);
         Margin ifTrusted =
@@ -80,12 +81,7 @@ final class AccountDetails {
                 aging.apply(TaggedValuation.of(query.account(), breakdown.valuation(), copy.tag())),
                 holdings.method(),
                 cash,
-                books.size(),
-                booksShown,
-                positions.size(),
-                positionsShown,
-                charges.size(),
-                chargesShown,
+                books.count(), books.items(), positions.count(), positions.items(), charges.count(), charges.items().stream().map(Supplier::get).toList(),
                 oldestManualPrice(),
                 overriddenMarks(),
                 stakes.stream().limit(Math.max(0, query.limit())).toList(),
@@ -141,8 +137,8 @@ final class AccountDetails {
                 .orElse(null);
     }
 
-    private List<Ranked<AccountDetail.Position>> positions() {
-        List<Ranked<AccountDetail.Position>> positions = new ArrayList<>();
+    /** Gives each lot with its value in USD. */
+private void forEachPosition(BiConsumer<AccountDetail.Position, BigDecimal> visitor) {
         for (Lot lot : holdings.lots()) {
             if (lot.quantity().signum() != 0) {
                 MarkedTerms listing = copy.market().listing(lot.instrument());
@@ -159,41 +155,14 @@ final class AccountDetails {
                         mark,
                         value,
                         currency(currency));
-                positions.add(new Ranked<>(position, inUsd(value, currency)));
-            }
-        }
-        return positions;
-    }
+                visitor.accept(position, inUsd(value, currency)); } } }
 
-    private static List<Ranked<AccountDetail.BookTotal>> books(
-            List<Ranked<AccountDetail.Position>> positions, NameSearch search) {
-        Map<String, AccountDetail.BookTotal> books = new TreeMap<>();
-        for (Ranked<AccountDetail.Position> position : positions) {
-            String book = position.item().book();
-            books.merge(
-                    book,
-                    new AccountDetail.BookTotal(book, 1, position.usd()),
-                    (sum, one) -> new AccountDetail.BookTotal(
-                            book, sum.positions() + 1, sum.value().add(one.value())));
-        }
-        return books.values().stream()
-                .filter(total -> search.finds(total.book()))
-                .map(total -> new Ranked<>(total, total.value()))
-                .toList();
-    }
-
-    private List<Ranked<Supplier<AccountDetail.Charge>>> charges(Query.Detail query) {
-        List<Ranked<Supplier<AccountDetail.Charge>>> ranked = new ArrayList<>();
-        new ChargeDetails(copy, query.limit())
-                .forEach(
-                        query.account(),
-                        breakdown,
-                        (amount, currency, charge) -> ranked.add(new Ranked<>(charge, inUsd(amount, currency))));
-        if (!query.search().equals(NameSearch.ALL)) {
-            ranked.removeIf(each -> !concerns(each.item().get(), query.search()));
-        }
-        return ranked;
-    }
+private RankedPage<Supplier<AccountDetail.Charge>> charges(Query.Detail query) {
+ RankedPage<Supplier<AccountDetail.Charge>> page = new RankedPage<>(query.offset(), query.limit());
+ new ChargeDetails(copy, holdings, query.limit()).forEach(query.account(), breakdown, (amount, currency, charge) -> {
+  if (query.search().equals(NameSearch.ALL) || concerns(charge.get(), query.search())) { page.add(charge, inUsd(amount, currency)); }
+ });
+ return page; }
 
     private static boolean concerns(AccountDetail.Charge charge, NameSearch search) {
         return search.finds(charge.subject())
@@ -201,16 +170,7 @@ final class AccountDetails {
                 || charge.legs().stream().anyMatch(leg -> search.finds(leg.instrument()));
     }
 
-    private static <T> List<T> page(List<Ranked<T>> all, Query.Detail query) {
-        Comparator<Ranked<T>> bySize =
-                Comparator.comparing(ranked -> ranked.usd().abs());
-        return all.stream()
-                .sorted(bySize.reversed())
-                .skip(Math.max(0, query.offset()))
-                .limit(Math.max(0, query.limit()))
-                .map(Ranked::item)
-                .toList();
-    }
+    
 
     private BigDecimal inUsd(BigDecimal amount, int currency) {
         return amount.multiply(usdPerUnit.computeIfAbsent(

@@ -52,10 +52,9 @@ final class ChargeDetails {
         void charge(BigDecimal amount, int currency, Supplier<Charge> description);
     }
 
-    ChargeDetails(AccountCopy copy, int limit) {
+    ChargeDetails(AccountCopy copy, Holdings holdings, int limit) {
         names = copy.names();
         market = copy.market();
-        Holdings holdings = copy.holdings();
         houseMultiplier = holdings.houseMultiplier();
         schedule = holdings.schedule();
         legsShown = Math.max(limit, LEAST_LEGS_SHOWN);
