@@ -26,10 +26,11 @@ final class Playback implements AutoCloseable {
     private final ToLongFunction<Tag> distance;
     private final long firstDistance;
 
-    /** Empty unless a waypoint is still to be taken. */
+    /** Empty once no more waypoints can be taken. */
     private final List<BookTape> tapes = new ArrayList<>();
 
     private long playedBytes;
+    private long nextWaypointAtBytes;
 
     /**
      * @param position the replay starts from the last snapshot file at or before it, or from a waypoint after that file
@@ -73,6 +74,7 @@ final class Playback implements AutoCloseable {
                 sources.recording.restore(replay, reconstruction.state(), this::dropTapesUnlessRoom);
             } else {
                 reconstruction.restore(resumedAt, sources.recording.checkpoint());
+                nextWaypointAtBytes = 2 * sources.kept.leadBytes();
                 tapes.addAll(resumedAt.tapes());
                 startTape();
             }
@@ -108,7 +110,7 @@ final class Playback implements AutoCloseable {
         long leadBytes = sources.kept.leadBytes();
         // The rest of the way is taken to have as many bytes for its distance as the way so far.
         boolean isNear = (double) left * playedBytes <= ((double) firstDistance - left) * leadBytes;
-        if (isNear && left >= 0 && (resumedAt == null || playedBytes > leadBytes)) {
+        if (isNear && left >= 0 && playedBytes >= nextWaypointAtBytes) {
             reconstruction.closeExpired();
             sources.kept.keep(new Waypoint(
                     replay.snapshot(),
@@ -117,8 +119,12 @@ final class Playback implements AutoCloseable {
                     state.tag(),
                     Waypoint.chunksOf(state),
                     List.copyOf(tapes)));
+            // That guess can be far too early, as after an empty first entry, so the replay stays ready to take
+            // another.
+            nextWaypointAtBytes = playedBytes + 2 * leadBytes;
+            startTape();
         }
-        if (isNear || left < 0) {
+        if (left < 0) {
             stopTape();
         }
     }

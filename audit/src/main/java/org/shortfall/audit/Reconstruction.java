@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
@@ -102,7 +103,9 @@ final class Reconstruction implements Effects {
         // The tapes have all that the restored state has just announced.
         expiries = new Settlements();
         store = new Book();
-        waypoint.tapes().forEach(each -> each.playInto(store, this::keeps));
+        boolean[] isKept = new boolean[state.names().accounts().size()];
+        IntStream.range(0, isKept.length).forEach(account -> isKept[account] = keeps(account));
+        waypoint.tapes().forEach(each -> each.playInto(store, account -> isKept[account]));
     }
 
     /** Returns a list that gets the chosen accounts' payments from now on. */

@@ -122,6 +122,28 @@ class AuditTest {
     }
 
     @Test
+    void aJournalThatGrowsDenserStillLeavesAWaypointNearTheQuestion() {
+        long position = 0;
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(records(account("A", 0)));
+            files.snapshot();
+            for (int sequence = 1; sequence <= 200; sequence++) {
+                for (int entry = 0; sequence > 180 && entry < 100; entry++) {
+                    files.commit(new EntryTime(SECONDS.toNanos(sequence)));
+                }
+                position = files.commit(records(cash(sequence, "A", 1, "USD")));
+            }
+        }
+        Audit plain = Audit.of(data, null);
+        KeptReplay kept = new KeptReplay(() -> true, 5000);
+        List<AccountAt> wanted = List.of(new AccountAt("A", position));
+
+        assertThat(plain.keeping(kept).asOf(wanted)).isEqualTo(plain.asOf(wanted));
+        assertThat(kept.waypoint().orElseThrow().tag().position()).isGreaterThan(position - 10);
+        assertThat(plain.keeping(kept).asOf(wanted)).isEqualTo(plain.asOf(wanted));
+    }
+
+    @Test
     void theNextQuestionNearbyReplaysOnlyALittle() {
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.commit(new EntryTime(SECONDS.toNanos(1)));

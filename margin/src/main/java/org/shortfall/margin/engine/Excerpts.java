@@ -1,5 +1,4 @@
 package org.shortfall.margin.engine;
-import org.shortfall.margin.accounts.Lots;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.accounts.AccountState;
 import org.shortfall.margin.accounts.AccountStore;
+import org.shortfall.margin.accounts.Lots;
 import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
@@ -44,7 +44,14 @@ record Excerpts(Instruments instruments, AccountStore accounts, MarginCache cach
                             || wanted.get(instrument)
                             || (wantsSpan && instruments.terms(instrument).isBySpan()))
                     && lots.size() <= mostLots) {
-                lots.add(new Lot(instrument, book, state.lots.exact(instrument, book, quantity))); } }; if (isWhole || wantsSpan) { state.lots.forEach(copy); } else { state.lots.forEachIn(wanted, copy); }
+                lots.add(new Lot(instrument, book, state.lots.exact(instrument, book, quantity)));
+            }
+        };
+        if (isWhole || wantsSpan) {
+            state.lots.forEach(copy);
+        } else {
+            state.lots.forEachIn(wanted, copy);
+        }
         if (lots.size() > mostLots) {
             return null;
         }

@@ -1,5 +1,4 @@
 package org.shortfall.replica.queries;
-import java.util.function.BiConsumer;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,8 +41,6 @@ final class AccountDetails {
     private final Breakdown breakdown;
     private final Map<Integer, BigDecimal> usdPerUnit = new HashMap<>();
 
-    
-
     private AccountDetails(AccountCopy copy) {
         this.copy = copy;
         names = copy.names();
@@ -64,15 +62,23 @@ final class AccountDetails {
         Map<String, BigDecimal> cash = new TreeMap<>();
         breakdown.currencies().forEach(each -> cash.put(currency(each.currency()), each.cash()));
         NameSearch search = query.search();
-RankedPage<AccountDetail.Position> positions = new RankedPage<>(query.offset(), query.limit());
-Map<String, AccountDetail.BookTotal> totals = new TreeMap<>();
-forEachPosition((position, usd) -> {
- totals.merge(position.book(), new AccountDetail.BookTotal(position.book(), 1, usd), (sum, one) -> new AccountDetail.BookTotal(sum.book(), sum.positions() + 1, sum.value().add(one.value())));
- if (search.finds(position.instrument()) || search.finds(position.book())) { positions.add(position, usd); }
-});
-RankedPage<AccountDetail.BookTotal> books = new RankedPage<>(query.offset(), query.limit());
-totals.values().stream().filter(total -> search.finds(total.book())).forEach(total -> books.add(total, total.value()));
-RankedPage<Supplier<AccountDetail.Charge>> charges = charges(query);
+        RankedPage<AccountDetail.Position> positions = new RankedPage<>(query.offset(), query.limit());
+        Map<String, AccountDetail.BookTotal> totals = new TreeMap<>();
+        forEachPosition((position, usd) -> {
+            totals.merge(
+                    position.book(),
+                    new AccountDetail.BookTotal(position.book(), 1, usd),
+                    (sum, one) -> new AccountDetail.BookTotal(
+                            sum.book(), sum.positions() + 1, sum.value().add(one.value())));
+            if (search.finds(position.instrument()) || search.finds(position.book())) {
+                positions.add(position, usd);
+            }
+        });
+        RankedPage<AccountDetail.BookTotal> books = new RankedPage<>(query.offset(), query.limit());
+        totals.values().stream()
+                .filter(total -> search.finds(total.book()))
+                .forEach(total -> books.add(total, total.value()));
+        RankedPage<Supplier<AccountDetail.Charge>> charges = charges(query);
         TrustedMarket trusted = new TrustedMarket(copy.market());
         List<AccountDetail.Stake> stakes = stakes(trusted);
         Margin ifTrusted =
@@ -81,7 +87,12 @@ RankedPage<Supplier<AccountDetail.Charge>> charges = charges(query);
                 aging.apply(TaggedValuation.of(query.account(), breakdown.valuation(), copy.tag())),
                 holdings.method(),
                 cash,
-                books.count(), books.items(), positions.count(), positions.items(), charges.count(), charges.items().stream().map(Supplier::get).toList(),
+                books.count(),
+                books.items(),
+                positions.count(),
+                positions.items(),
+                charges.count(),
+                charges.items().stream().map(Supplier::get).toList(),
                 oldestManualPrice(),
                 overriddenMarks(),
                 stakes.stream().limit(Math.max(0, query.limit())).toList(),
@@ -138,7 +149,7 @@ RankedPage<Supplier<AccountDetail.Charge>> charges = charges(query);
     }
 
     /** Gives each lot with its value in USD. */
-private void forEachPosition(BiConsumer<AccountDetail.Position, BigDecimal> visitor) {
+    private void forEachPosition(BiConsumer<AccountDetail.Position, BigDecimal> visitor) {
         for (Lot lot : holdings.lots()) {
             if (lot.quantity().signum() != 0) {
                 MarkedTerms listing = copy.market().listing(lot.instrument());
@@ -155,22 +166,27 @@ private void forEachPosition(BiConsumer<AccountDetail.Position, BigDecimal> visi
                         mark,
                         value,
                         currency(currency));
-                visitor.accept(position, inUsd(value, currency)); } } }
+                visitor.accept(position, inUsd(value, currency));
+            }
+        }
+    }
 
-private RankedPage<Supplier<AccountDetail.Charge>> charges(Query.Detail query) {
- RankedPage<Supplier<AccountDetail.Charge>> page = new RankedPage<>(query.offset(), query.limit());
- new ChargeDetails(copy, holdings, query.limit()).forEach(query.account(), breakdown, (amount, currency, charge) -> {
-  if (query.search().equals(NameSearch.ALL) || concerns(charge.get(), query.search())) { page.add(charge, inUsd(amount, currency)); }
- });
- return page; }
+    private RankedPage<Supplier<AccountDetail.Charge>> charges(Query.Detail query) {
+        RankedPage<Supplier<AccountDetail.Charge>> page = new RankedPage<>(query.offset(), query.limit());
+        new ChargeDetails(copy, holdings, query.limit())
+                .forEach(query.account(), breakdown, (amount, currency, charge) -> {
+                    if (query.search().equals(NameSearch.ALL) || concerns(charge.get(), query.search())) {
+                        page.add(charge, inUsd(amount, currency));
+                    }
+                });
+        return page;
+    }
 
     private static boolean concerns(AccountDetail.Charge charge, NameSearch search) {
         return search.finds(charge.subject())
                 || search.finds(charge.rule())
                 || charge.legs().stream().anyMatch(leg -> search.finds(leg.instrument()));
     }
-
-    
 
     private BigDecimal inUsd(BigDecimal amount, int currency) {
         return amount.multiply(usdPerUnit.computeIfAbsent(

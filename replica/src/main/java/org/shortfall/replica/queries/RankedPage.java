@@ -1,7 +1,8 @@
 package org.shortfall.replica.queries;
+
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.math.BigDecimal;
 
 /**
  * One page of items, largest absolute amount first, with equal ones in the order added. It keeps little more than the items up to

@@ -1,11 +1,13 @@
 package org.shortfall.replica.queries;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Random;
-import java.math.BigDecimal;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RankedPageTest {
     @ParameterizedTest
@@ -16,6 +18,12 @@ class RankedPageTest {
         IntStream.range(0, amounts.length).forEach(row -> page.add(row, BigDecimal.valueOf(amounts[row])));
 
         assertThat(page.count()).isEqualTo(amounts.length);
-        assertThat(page.items()).isEqualTo(IntStream.range(0, amounts.length).boxed().sorted(Comparator.comparingInt(row -> -Math.abs(amounts[row]))).skip(offset).limit(limit).toList());
+        assertThat(page.items())
+                .isEqualTo(IntStream.range(0, amounts.length)
+                        .boxed()
+                        .sorted(Comparator.comparingInt(row -> -Math.abs(amounts[row])))
+                        .skip(offset)
+                        .limit(limit)
+                        .toList());
     }
 }
