@@ -197,6 +197,8 @@ On real processes, `prototypes/nine-voters-cost.py` runs the benchmark's peak on
 | Nine, no fault | 21, 74 | 59, 133 | | 6.9 | 5.3; 4.5; 0.32 |
 | Nine, the leader's site dark | 50, 319 | 53, 272 | 151 | 5.0 | |
 
+With one HTTP client at B that sends 20 fills at a time, on four cores, killing A's replica took the median wait from 16 to 45 ms with three voters, and from 12 to 7 ms with nine, where B then leads.
+
 A site that catches up gets its entries three times over the far link, as its voters' streams are relayed only once they are level.
 
 ## How it was tested

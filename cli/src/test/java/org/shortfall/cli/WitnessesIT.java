@@ -123,6 +123,10 @@ class WitnessesIT {
             assertThat(cluster.exported("a")).isEqualTo(saved);
             assertThat(cluster.output("get", "A0", "--json")).contains("recovered");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "nothing was lost");
+            for (String site : UpCluster.SITES) {
+                assertThat(cluster.output("get", "A0", "--json", "--site", site))
+                        .doesNotContain("recovered");
+            }
 
             cluster.output("reshard", "--shards", 2);
             cluster.up();
