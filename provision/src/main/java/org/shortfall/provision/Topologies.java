@@ -29,6 +29,7 @@ public final class Topologies {
     private static final int LOCAL_PORTS = 100;
     private static final int MAX_LOCAL_SHARDS = LOCAL_PORTS / (PORTS_PER_NODE * ClusterConfig.REPLICAS);
 
+    private static final int MAX_TEMPORARY_SHARDS = 20;
     private static final Queue<ServerSocket> RESERVED = new ConcurrentLinkedQueue<>();
 
     private Topologies() {}
@@ -36,11 +37,24 @@ public final class Topologies {
     /** Sites a, b and c on loopback, of which a and b are preferred, within 100 ports from {@code basePort}. */
     public static ClusterConfig local(int shards, int basePort, boolean tls) {
         requireFitsLocally(shards);
+        return temporary(shards, basePort, tls);
+    }
+
+    /** The same for a cluster that ends with this process. It may have more shards than fit those ports, and then takes others that are free. */
+    public static ClusterConfig temporary(int shards, int basePort, boolean tls) {
+        if (shards < 1 || shards > MAX_TEMPORARY_SHARDS) {
+            throw new InvalidInputException("a local run has 1 to " + MAX_TEMPORARY_SHARDS + " shards, not " + shards);
+        }
         List<Site> sites = List.of(new Site("a", true), new Site("b", true), new Site("c", false));
         List<NodeConfig> nodes = new ArrayList<>();
+        int port = basePort;
         for (int shard = 1; shard <= shards; shard++) {
+            if (shard > 1 && shard % MAX_LOCAL_SHARDS == 1) {
+                port = freeBasePort();
+            }
             for (Site site : sites) {
-                nodes.add(onLoopback(site.name(), shard, basePort + PORTS_PER_NODE * nodes.size()));
+                nodes.add(onLoopback(site.name(), shard, port));
+                port += PORTS_PER_NODE;
             }
         }
         return new ClusterConfig(

@@ -45,6 +45,7 @@ class ProvisionerTest {
         assertThat(folder.adminToken()).hasSize(64);
         assertThat(folder.tlsFolder()).doesNotExist();
         assertThatThrownBy(() -> Topologies.local(9, 9000, false)).hasMessageContaining("1 to 8 shards");
+        assertThat(Topologies.temporary(10, 9000, false).nodes()).hasSize(30);
         assertThatThrownBy(() -> Topologies.local(1, 65_530, false)).hasMessageContaining("outside 1 to 65535");
     }
 

@@ -77,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     private boolean closed;
 
     private LocalCluster(Options options, List<FixSession> sessions) {
-        ClusterConfig config = Topologies.local(options.shards(), options.basePort(), options.tls());
+        ClusterConfig config = Topologies.temporary(options.shards(), options.basePort(), options.tls());
         config = options.hasWitnesses() ? Topologies.withLocalWitnesses(config) : config;
         for (FixSession session : sessions) {
             config = config.withFixSession(session);
