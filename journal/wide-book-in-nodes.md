@@ -52,6 +52,33 @@ A Java publisher of over 65,536 instruments now conflates for 8 ms while it is b
 
 What is left is spread over five tables, each a cache miss for a mark, and decoding. It is about four times the flat prototype's cost.
 
+## Where it stands
+
+**The case still misses its target by far.** These are single runs on 32 virtual cores of a Zen 3 machine, with no wrong answer. The builds also differ in the engine and the collector, so no row is the gain of one change.
+
+| Build | Fills a second | Stale, % | Tick p99, ms | The open ends after, s | Epochs a second |
+|---|---|---|---|---|---|
+| At the start | 3,500 | 100 | 6,980 | | |
+| One epoch for a round (a disturbed host) | 6,400 | 100 | 12,124 | | 2 |
+| Fewer relays, and ticks made before the run | 87,000 | 88 | 848 | 25 | 10 |
+| The open in six epochs, and feeds conflated for 8 ms | 182,000 | 77 | 461 | 7 | 14 |
+
+The last run never cleared its backlog, so its fill p99 is 23 s. The stale share counts each repeated read. Its leader used 3.0 cores for the workers, 0.76 for prices, and 0.53 each for the ledger and the clients. The load generator used 7.8.
+
+| An epoch at the leader, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| Its oldest watermark's age at the cut | 36 | 154 | 272 |
+| From the cut to the ledger | 27 | 47 | 75 |
+| In the ledger | 19 | 34 | 52 |
+| In the workers | 58 | 98 | 165 |
+| Until the next cut | 62 | 100 | 158 |
+
+The medians and the feed's clock error add up to 212 of the 250 ms that an answer may be old, so any burst makes answers stale. Two things would help most:
+
+- **The sweep takes 185 ms of CPU in a node,** against 55 alone on a newer processor. Writing rows is a third of it.
+- **The price thread is full in a burst.** It also takes 36, 111 and 159 ms to finish with an epoch that the ledger has applied, as that waits in one queue behind the feeds' messages.
+  It could take commits first, encode epochs on another thread, or be divided by feed. A leader could also drop its ticks unread once the epoch that it cut after them commits. None of these was built.
+
 ## What did not help
 
 - **Pricing ticks in columns,** so that the compiler might vectorize the noise: 175 ns a tick against 150, on shared cores.
