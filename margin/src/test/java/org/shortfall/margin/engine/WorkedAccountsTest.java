@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -235,6 +236,35 @@ class WorkedAccountsTest {
             assertThat(book.value(ACCOUNT).margin().reasons()).startsWith(doubt.reason());
             book.endDoubts(List.of(doubt));
             expect("10000.00", "1500.00");
+        }
+    }
+
+    /** More doubts than the book has accounts end without a search for their holders. */
+    @Test
+    void anAnswerListsItsLowestDoubtsWhenManyEndAtOnce() {
+        Random random = new Random(1);
+        List<InstrumentReason> all = new ArrayList<>();
+        for (int stock = 0; stock < 200; stock++) {
+            book.defineInstrument(stock, STOCK, price("50"));
+            book.open(ACCOUNT, 0, stock, shares(1));
+            all.add(new InstrumentReason(
+                    stock, Reason.of(Reason.Cause.SUSPECT_MARK).withInstrument("S" + stock)));
+        }
+        for (int trial = 0; trial < 20; trial++) {
+            List<InstrumentReason> open = new ArrayList<>(all.reversed());
+            Collections.shuffle(open.subList(0, 10 * trial), random);
+            book.raiseDoubts(all);
+            while (!open.isEmpty()) {
+                List<InstrumentReason> ending = open.subList(0, Math.min(open.size(), random.nextInt(2, 40)));
+                book.endDoubts(List.copyOf(ending));
+                ending.clear();
+                assertThat(book.value(ACCOUNT).margin().reasons())
+                        .isEqualTo(all.stream()
+                                .filter(open::contains)
+                                .limit(Reason.MOST_PER_FLAG)
+                                .map(InstrumentReason::reason)
+                                .toList());
+            }
         }
     }
 
