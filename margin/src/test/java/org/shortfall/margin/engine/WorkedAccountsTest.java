@@ -252,7 +252,7 @@ class WorkedAccountsTest {
         }
         for (int trial = 0; trial < 20; trial++) {
             List<InstrumentReason> open = new ArrayList<>(all.reversed());
-            Collections.shuffle(open.subList(0, 10 * trial), random);
+            Collections.shuffle(open.subList(0, Math.min(open.size(), 20 * trial)), random);
             book.raiseDoubts(all);
             while (!open.isEmpty()) {
                 List<InstrumentReason> ending = open.subList(0, Math.min(open.size(), random.nextInt(2, 40)));
