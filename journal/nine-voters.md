@@ -174,6 +174,7 @@ The first witness kept its log in memory, with a replica's limit of 512 MiB. A w
 - **A recovery from one backup made five empty voters verified,** and they elected an empty log if the restored replica paused. An attested witness now votes as if it had its replica's log.
 - **A witness could take its log's start from a history that a recovery had given up.** Reports of snapshots now hold within one era.
 - **An empty witness could wait for ever for a second snapshot,** if the next checkpoint needed its own vote. It now asks the replicas for one.
+- **With all three replicas' disks slow, quick witnesses made each leader take its own for the slow one** and give way. A leader now compares its disk with the other replicas'.
 - **A relayed entry skipped the check for a replaced leader.**
 - **A vote that arrived just after the election was ignored,** which cost its sender a round trip. In simulation, using it took the 95th percentile of the gap at C from 132 to 97 ms.
 
@@ -195,7 +196,12 @@ On real processes, `prototypes/nine-voters-cost.py` runs the benchmark's peak on
 | | Fill p50 and p99 at B, ms | At C | Gap at B, ms | Far link, MB/s | Cores of the leader; of each other node; of each witness |
 |---|---|---|---|---|---|
 | Nine, no fault | 21, 74 | 59, 133 | | 6.9 | 5.3; 4.5; 0.32 |
+| The same, another run | 22, 90 | 61, 139 | | 7.0 | 5.4; 4.8; 0.32 |
+| Nine, the leader's replica killed | 17, 145 | 54, 283 | 150 | 7.1 | 5.9; 5.2 |
 | Nine, the leader's site dark | 50, 319 | 53, 272 | 151 | 5.0 | |
+
+A witness takes 230 MiB, and the leader's sequencer thread goes from 35% of a core to 56%.
+One more run of the killed replica ended with no report. Its build had a known crash in touching the heap, and the run was repeated after that was fixed.
 
 With one HTTP client at B that sends 20 fills at a time, on four cores, killing A's replica took the median wait from 16 to 45 ms with three voters, and from 12 to 7 ms with nine, where B then leads.
 
@@ -208,7 +214,7 @@ A site that catches up gets its entries three times over the far link, as its vo
 | `NineVotersSimulationTest`: the sequencer alone, with old and empty disks and replaced machines that wake up | 200 seeds, and 800 new ones | Passed |
 | `RandomFaultsTest` with nine: the shipped replica and witness | 325 seeds, and 520 new ones | Passed |
 | `shortfall check --witnesses`, on four cores | Two runs of 12 faults each | One held every promise. The other's only complaint was the checker's own bug: it did not expect the note on a price that is five minutes old |
-| `record.py --witnesses`, on four cores | 10 faults | Every check held |
+| `record.py --witnesses`, on four cores | 10 faults, and 17 with TLS | Every check held |
 | `WitnessesIT` | A conversion, the loss of two sites, and a reshard | Passed |
 
 `simulator/planted/nine-*` has six bugs. Random faults catch four. A witness that trims early and one that acknowledges before it syncs are caught by scripted runs; the second survived 250 random seeds.

@@ -15,6 +15,12 @@ final class HandOver {
     /** The disk is slow if both followers, the far one included, have kept ahead of it for this long. */
     private static final long SLOW_DISK_NS = 500 * MS;
 
+    /**
+     * Among nine, the witnesses can commit ahead of every replica. So the disk is slow only if it takes this long over an entry that another
+     * replica has synced within {@link #SLOW_DISK_NS}. Equal disks can differ by a factor of two, as an entry waits for the sync under way.
+     */
+    private static final long SLOW_DISK_AMONG_NINE_NS = 2 * SLOW_DISK_NS + 100 * MS;
+
     /** A preferred voter must stay fit for this long, so that one on a flapping link isn't handed the shard. */
     private static final long PROBATION_NS = 1000 * MS;
 
@@ -30,6 +36,9 @@ final class HandOver {
     private long drainStartedAt = AwakeClock.NEVER;
     private long diskKeptUpAt;
 
+    /** The commit index at that time. */
+    private long awaitedIndex;
+
     HandOver(Voter voter, List<Progress> followers) {
         this.voter = voter;
         this.clock = voter.clock();
@@ -42,7 +51,7 @@ final class HandOver {
     }
 
     boolean diskIsSlow() {
-        return clock.since(diskKeptUpAt) >= SLOW_DISK_NS;
+        return clock.since(diskKeptUpAt) >= (voter.quorum().hasWitnesses() ? SLOW_DISK_AMONG_NINE_NS : SLOW_DISK_NS);
     }
 
     /** Returns the voter that is ready to take over now, or {@link Sequencer#NOBODY}. */
@@ -66,11 +75,24 @@ final class HandOver {
     }
 
     private void watchDisk() {
-        if (voter.disk().durableIndex() >= voter.log().commitIndex()) {
+        if (diskKeepsUp()) {
+            awaitedIndex = voter.log().commitIndex();
             diskKeptUpAt = clock.now();
         } else if (diskIsSlow()) {
             voter.standing().noteSlowDisk();
         }
+    }
+
+    private boolean diskKeepsUp() {
+        if (!voter.quorum().hasWitnesses()) {
+            return voter.disk().durableIndex() >= voter.log().commitIndex();
+        }
+        return voter.disk().durableIndex() >= awaitedIndex
+                || (clock.since(diskKeptUpAt) >= SLOW_DISK_NS
+                        && followers.stream()
+                                .noneMatch(follower ->
+                                        !Quorum.isWitness(follower.link().peer())
+                                                && follower.durableIndex() >= awaitedIndex));
     }
 
     private @Nullable Progress choose() {

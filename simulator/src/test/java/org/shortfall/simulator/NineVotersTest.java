@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.storage.SimulatedDisk;
 
 /** The failures that witnesses are for, and those in which nine voters must wait. */
@@ -104,6 +106,29 @@ class NineVotersTest {
             it.simulation.witnesses.forEach(
                     witness -> witness.diskStalledUntilNs = it.simulation.timeline.nowNs() + 2000 * MS);
             it.expectNoAcknowledgements();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 350, 600})
+    void aLeaderStaysWhileEveryReplicasDiskIsAsSlowAsItsOwn(long syncMs) {
+        Scenario.playWithNineAtFullSize(it -> {
+            long term = it.simulation.status(it.a).term();
+            Venue live = new Venue(1, it.b, it.simulation.timeline).send(6000, 2);
+            it.simulation.machines.forEach(machine -> machine.diskDelayNs = syncMs * MS);
+            it.run(3100 + 2 * syncMs);
+            assertThat(live.answeredFills()).isEqualTo(6000);
+            assertThat(live.longestWaitNs).isLessThan((2 * syncMs + 50) * MS);
+            assertThat(it.simulation.status(it.a).term()).isEqualTo(term);
+        });
+    }
+
+    @Test
+    void aLeaderWhoseDiskAloneStallsGivesWay() {
+        Scenario.playWithNine(it -> {
+            it.a.diskStalledUntilNs = it.simulation.timeline.nowNs() + 3000 * MS;
+            it.run(2500);
+            assertThat(it.b.leads()).isTrue();
         });
     }
 

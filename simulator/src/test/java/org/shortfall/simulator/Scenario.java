@@ -8,9 +8,11 @@ import static org.shortfall.simulator.Timeline.SECOND;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.shortfall.model.CloseSource;
 import org.shortfall.protocol.Records;
+import org.shortfall.replica.ReplicaSettings;
 
 /** A scripted run. It starts with {@code a} leading, and ends by healing everything and checking every promise. */
 final class Scenario {
@@ -43,10 +45,19 @@ final class Scenario {
     }
 
     static void playWithNine(Consumer<Scenario> script) {
+        playEach(Simulation::ofNine, script);
+    }
+
+    private static void playEach(LongFunction<Simulation> ofSeed, Consumer<Scenario> script) {
         long first = Long.getLong("simulator.first", 1);
         LongStream.range(first, first + Long.getLong("simulator.scenarios", SEEDS))
                 .parallel()
-                .forEach(seed -> play(new Scenario(Simulation.ofNine(seed)), script));
+                .forEach(seed -> play(new Scenario(ofSeed.apply(seed)), script));
+    }
+
+    static void playWithNineAtFullSize(Consumer<Scenario> script) {
+        OptionalLong snapshotEveryBytes = OptionalLong.of(ReplicaSettings.SNAPSHOT_EVERY_BYTES);
+        playEach(seed -> new Simulation(seed, true, snapshotEveryBytes, 9), script);
     }
 
     static void playWithSnapshotsEvery(long bytes, Consumer<Scenario> script) {
