@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,25 @@ class StageThreadTest {
                 check.get();
             }
         }
+    }
+
+    /** The second stage's task waits for one of the first stage's, so whichever thread runs it, the other must run that. */
+    @Test
+    void aThreadThatCoversForItsPeerIsCoveredForInTurn() throws Exception {
+        StageThread second = new StageThread("second", Runnable::run);
+        StageThread.coverForEachOther(List.of(stage, second));
+        int swaps = 0;
+        for (int tries = 0; tries < 200_000 && swaps < 100; tries++) {
+            CompletableFuture<String> ranOn = new CompletableFuture<>();
+            stage.execute(() -> second.execute(() -> {
+                stage.execute(() -> ranOn.complete(Thread.currentThread().getName()));
+                ranOn.join();
+            }));
+            swaps += ranOn.get(1, TimeUnit.MINUTES).equals("second") ? 1 : 0;
+        }
+        assertThat(swaps).isPositive();
+        stage.close();
+        second.close();
     }
 
     private static void checkOrderAndClose(StageThread stage) throws InterruptedException {
