@@ -47,7 +47,7 @@ We had expected pinning to win, as it does [on a machine with few cores](balanci
 
 The two kinds of help were not timed apart. Helping with tiles costs about 2% more CPU when eight workers share four cores.
 
-The pacer also ignores one slow epoch, since that has usually met a collection. That was not timed.
+The pacer also goes by the median of the last three epochs, since a single slow one has usually met a collection. That was not timed.
 
 ## The kernels
 

@@ -26,6 +26,7 @@ final class EpochPacer {
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long lastWorkNs = MOST_WORK_NS;
+    private long earlierWorkNs;
     private long roundWorkNs;
     private long roundNs = SHORTEST_NS;
     private long cutAtNs;
@@ -53,6 +54,7 @@ final class EpochPacer {
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
         lastWorkNs = MOST_WORK_NS;
+        earlierWorkNs = 0;
         roundWorkNs = 0;
         roundNs = SHORTEST_NS;
         cutAtNs = nowNs - LONGEST_NS;
@@ -61,12 +63,14 @@ final class EpochPacer {
     }
 
     /**
-     * An epoch took the ledger's busiest thread this long. It takes two slow epochs in a row to lengthen rounds, because a single one has
+     * An epoch took the ledger's busiest thread this long. The median of the last three counts, because a single slow one has
      * usually met a garbage collection or lost its core, and the ticks behind it have waited long enough.
      */
     void epochTook(long workNs) {
         Invariants.check(workNs >= 0, "an epoch took less than no time");
-        roundWorkNs += (Math.min(workNs, lastWorkNs) - roundWorkNs) / 2;
+        long medianNs = Math.clamp(workNs, Math.min(lastWorkNs, earlierWorkNs), Math.max(lastWorkNs, earlierWorkNs));
+        roundWorkNs += (medianNs - roundWorkNs) / 2;
+        earlierWorkNs = lastWorkNs;
         lastWorkNs = Math.min(workNs, MOST_WORK_NS);
     }
 

@@ -44,6 +44,17 @@ class EpochPacerTest {
     }
 
     @Test
+    void slowEpochsLengthenRoundsEvenWithQuickOnesBetweenThem() {
+        run(1, 0, 3);
+        for (int pair = 0; pair < 5; pair++) {
+            pacer.epochTook(90 * MS);
+            pacer.epochTook(MS);
+        }
+        pacer.proposed(time.nowNs + MS);
+        assertThat(pacer.intervalNs()).isEqualTo(50 * MS);
+    }
+
+    @Test
     void slowCommitsLengthenRounds() {
         run(1, 0, 100);
         assertThat(pacer.intervalNs()).isBetween(12 * MS, 26 * MS);
