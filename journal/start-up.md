@@ -158,11 +158,40 @@ Loading Netty and TLS beside the configuration, and building the FIX gateway's T
 A node now logs its steps. With the engine of 0.5.0, one that was killed at scale 1 and started 20 s later listened after 2.5 s. Counted from when it opened its folder, it had a peer's snapshot after 4.0 s, had loaded it at 5.5, replayed the journal at 8.8,
 valued every account at 13.5, and served at 14.5. So the aim of 5 s is missed, and most of the time is in the ledger.
 
+## With the sheet engine
+
+A follower with the whole book was restarted on four cores, with three workers and no traffic. Its snapshot had 185 MB, of which 73 are the fingerprints of dated opening rows. Times are from opening its folder.
+
+| | Loaded, s | Replayed | Valued | Serving |
+|---|---|---|---|---|
+| Before, one run | 3.2 | 8.4 | 10.8 | 11.0 |
+| With the first three changes below and the [new heap options](garbage.md#short-pauses), three runs | 3.5 to 3.6 | 5.3 to 5.5 | 8.4 to 8.8 | 8.7 to 9.0 |
+
+| Change | Result |
+|---|---|
+| The rehearsal of a snapshot takes 4,096 accounts | Kept. The whole one ran during the replay, and held the replay's queue to 64 KiB. It saves 0.4 s of the `snapshots` thread's CPU. Its share of the time was not measured apart |
+| Building the engine reads its memory ahead, and sizes the index first | Kept. Probing the index fell from 9% of the workers' samples to 5%, counting the reads ahead |
+| No worker builds its engine before the replay | Not kept: `prototypes/no-first-worker.patch`. It was never timed apart, and eight workers that all start cold used three times the CPU of three. It also moves a seed of `NarrowLinkTest` onto the bug that its second test records. `prototypes/hold-after-loss.patch` tried to fix that bug, and failed 11 seeds of 70 where 2 had failed |
+| A start-up cache without linked classes, which the JVM accepts beside the Vector API | It supplied 5,590 of 8,142 classes, but hardly any lambdas. The node served after 8.7 s, as it did without |
+| No rehearsal of a crash | 8.9 s against 9.0 |
+
+`prototypes/restart-steps.py` restarts a follower under the whole peak. These runs are on 32 Zen 3 cores that three nodes and the load share, with all three changes. The JVM listened after 2.2 to 2.5 s in each.
+
+| | From the start to serving, s | Loading | Replay | Valuation | Workers' CPU, s |
+|---|---|---|---|---|---|
+| Started at once, twice | 12.2; 14.9 | 2.8; 2.4 | 2.9; 8.0 | 3.7; 1.7 | 20; 24 |
+| With no rehearsal of a crash | 12.0 | 2.4 | 1.5 | 4.2 | 31 |
+| Every engine built before the replay, twice | 17.5; 15.3 | 2.5; 2.3 | 11.1; 10.2 | 1.4; 0.5 | 39; 36 |
+| Started after 25 s, twice | 11.6; over 20 | 2.1, after 2.6 to fetch | 1.9 | 2.9 | 21; 27 |
+
+So the aim of 5 s is missed by a wide margin. The replay's length depends on how long ago the last snapshot was. On that processor the `ledger` thread takes 330 ns for a fill, so it replays only about five times as fast as the peak arrives.
+The compilers used 14 to 29 s of CPU in most of these starts. Five seconds would need both a shorter replay and code that is compiled ahead of time.
+
 ## The rules for catching up
 
 A snapshot comes after each 128 MiB of journal, where an entry counts 1 KiB more than its size. The log since the latest snapshot stays in memory, and a replica that is further behind
 fetches the snapshot file. One that is 500 ms and 200 entries behind skips the valuation of epochs until it has caught up. It invites clients again
-once it has been fresh for 250 ms. After a start, the workers value their accounts as the replay ends. A process's first fills bring a snapshot that is thrown away, so that its first real one runs compiled code.
+once it has been fresh for 250 ms. After a start, the workers value their accounts as the replay ends. A process's first fills bring a partial snapshot that is thrown away, so that its first real one runs compiled code.
 For the same reason, a node with four cores or more takes a small made-up book through a crash as it starts.
 
 ## Not built

@@ -33,6 +33,7 @@ public final class HeapGrowth {
             return;
         }
         int usualPercent = Integer.parseInt(vm.getVMOption(LEAST_FREE).getValue());
+        int percent = usualPercent;
         long markings = 0;
         long tightUntilNs = System.nanoTime();
         while (true) {
@@ -43,7 +44,11 @@ public final class HeapGrowth {
                 tightUntilNs = System.nanoTime() + LEAST_MARKING_INTERVAL_NS;
             }
             boolean isTight = System.nanoTime() - tightUntilNs < 0;
-            vm.setVMOption(LEAST_FREE, Integer.toString(Math.max(usualPercent, isTight ? PERCENT_FREE_WHEN_TIGHT : 0)));
+            int wanted = Math.max(usualPercent, isTight ? PERCENT_FREE_WHEN_TIGHT : 0);
+            if (wanted != percent) {
+                percent = wanted;
+                vm.setVMOption(LEAST_FREE, Integer.toString(percent));
+            }
         }
     }
 }
