@@ -13,3 +13,15 @@ and 2.1 to 4.7 MB in two runs of this release. Class histograms and heap dumps f
 A ring now returns to its first size once an epoch has passed with no row for its worker. Steady traffic never meets that condition, and the check costs nothing for a fill.
 Starting with larger rings was rejected, since it would cost cache on every day and bound nothing. That alone did not make the test pass on a busy machine, so `Pages` now keeps only the spare pages of its latest snapshot.
 Those, and the number of runs, still vary.
+
+## Noise in the measurement
+
+The test later failed four runs of five on four cores, by up to 5 MB, and once on 32 cores with a growth of 32 MB. Heap dumps showed three causes.
+
+| What | Varies by | Now |
+|---|---|---|
+| The collector's filler objects, which a histogram counts | -1.1 to 3.6 MB | They are not counted |
+| A worker's slab of records, which kept its largest size | 2.5 MB | It shrinks before a round if it is mostly empty |
+| Spare pages of the latest snapshot | Up to 2.2 MB | The least of six days' sizes counts |
+
+The growth of 32 MB was not reproduced. It equals the usual 3.5 MB and one whole ring of recent fills, so I infer that one snapshot was slow enough for every page to change.
