@@ -1,4 +1,12 @@
 package org.shortfall.simulator;
+import org.shortfall.protocol.Records;
+import org.shortfall.model.Method;
+import org.shortfall.model.Account;
+import org.shortfall.model.Input;
+import org.shortfall.protocol.InputBatch;
+import java.math.BigDecimal;
+import org.shortfall.protocol.service.Reply;
+import java.util.stream.Gatherers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -257,6 +265,33 @@ class FlowControlTest {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
             s.run(1100);
             assertThat(flood.answeredFills()).isEqualTo(200_000);
+        });
+    }
+
+    /** The wave is two seconds of work, and a usual window of it is more than the time for which prices are fresh. */
+    @Test
+    void fillsAndPricesPassAWaveOfReferenceData() {
+        play(s -> {
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = 40 * COST_NS);
+            Venue live = venue(s, 1, s.a).send(7_000, 1);
+            s.run(300);
+            List<Outcome> outcomes = new ArrayList<>();
+            IntStream.range(0, 10_000)
+                    .<Input>mapToObj(n -> Account.complete("new" + n, Method.RULES, BigDecimal.ONE))
+                    .gather(Gatherers.windowFixed(32))
+                    .map(inputs -> new Records(inputs.toString().hashCode(), inputs))
+                    .forEach(batch -> s.b.call(service -> service.submit(
+                            batch,
+                            2,
+                            InputBatch.NO_BATCH,
+                            true,
+                            false,
+                            Reply.of(receipt -> outcomes.addAll(List.of(receipt.outcomes())), _ -> {}))));
+            s.run(8000);
+
+            assertThat(outcomes).hasSize(10_000).containsOnly(Outcome.SAVED);
+            assertThat(live.answeredFills()).isEqualTo(7_000);
+            assertThat(live.longestWaitNs).isLessThan(200 * MS);
         });
     }
 

@@ -1,0 +1,157 @@
+package org.shortfall.replica.inputs;
+import org.shortfall.model.Timing;
+import java.util.function.Consumer;
+import org.shortfall.protocol.service.Reply;
+import java.util.Queue;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Input;
+import org.shortfall.model.Alias;
+import java.util.ArrayDeque;
+import org.shortfall.model.AccountChange;
+import org.shortfall.protocol.StampRequest;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.model.InstrumentChange;
+import java.util.List;
+import org.shortfall.protocol.Records;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Account;
+import org.shortfall.model.Instrument;
+import java.util.Objects;
+import org.shortfall.model.Split;
+import org.shortfall.protocol.Body;
+import org.shortfall.model.SymbolChange;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
+import java.util.concurrent.Executor;
+import org.shortfall.replica.inputs.Submissions.Call;
+
+/**
+ * While the shard is taking fills, lets each connection have only one large batch of reference data on its way to the workers. A change of terms
+ * can cost thousands of times as much as a fill of the same size, so the {@link AdmissionWindow} would admit a second's work at once,
+ * and every fill and epoch would wait for it. Confined to the sequencer's thread. journal/terms-in-slices.md has the measurements.
+ */
+public final class ReferenceDataPacer {
+    /** A smaller batch is a few edits, which must not wait a round trip each. */
+    private static final int LEAST_PACED_INPUTS = 32;
+
+    /** How a body is treated. */
+    public enum Sort {
+        /** The connection's next reference data waits until this has been applied. */
+        MUCH_REFERENCE_DATA,
+        /** It keeps its place behind that. */
+        LITTLE_REFERENCE_DATA,
+        /** A stamp depends on no earlier input, so it passes. */
+        STAMP,
+        /** It may be a fill, so it must neither wait nor pass. The reference data ahead of it therefore goes at once. */
+        URGENT;
+
+        public static Sort of(Body body) {
+            if (body instanceof Records records && records.inputs().stream().allMatch(Sort::isReferenceData)) {
+                return records.inputCount() >= LEAST_PACED_INPUTS ? MUCH_REFERENCE_DATA : LITTLE_REFERENCE_DATA;
+            }
+            return body instanceof StampRequest ? STAMP : URGENT;
+        }
+
+        private static boolean isReferenceData(Input input) {
+            return switch (input) {
+                case Instrument _, InstrumentChange _, Account _, AccountChange _ -> true;
+                case Split _, Dividend _, OptionAdjustment _, Expiry _, SymbolChange _, Alias _ -> true;
+                default -> false;
+            };
+        }
+    }
+
+    private record Held(Call call, Sort sort) {}
+
+    /** A connection's paced batch, and those that wait for it. */
+    private static final class Line {
+        final Queue<Held> held = new ArrayDeque<>();
+        @Nullable Call paced;
+        long sentAtNs;
+    }
+
+    private final Consumer<Call> next;
+    private final LongSupplier committedFillBatches;
+    private final Executor sequencerThread;
+    private final Map<Long, Line> lines = new LinkedHashMap<>();
+    private long nowNs;
+    private long seenFillBatches;
+    private long lastFillNs;
+
+    public ReferenceDataPacer(Consumer<Call> next, LongSupplier committedFillBatches, Executor sequencerThread) {
+        this.next = next;
+        this.committedFillBatches = committedFillBatches;
+        this.sequencerThread = sequencerThread;
+    }
+
+    public void add(Call call, Sort sort) {
+        boolean startsLine = sort == Sort.MUCH_REFERENCE_DATA && call.connection() != ShardService.NO_CONNECTION;
+        if (sort == Sort.STAMP || !(startsLine || lines.containsKey(call.connection()))) {
+            next.accept(call);
+            return;
+        }
+        lines.computeIfAbsent(call.connection(), _ -> new Line()).held.add(new Held(call, sort));
+        send(call.connection(), sort != Sort.URGENT && isTrading());
+    }
+
+    /** A call that is withdrawn gets no reply, and nor does one whose ledger is replaced. */
+    public void tick(long newNowNs) {
+        nowNs = newNowNs;
+        if (committedFillBatches.getAsLong() != seenFillBatches) {
+            seenFillBatches = committedFillBatches.getAsLong();
+            lastFillNs = nowNs;
+        }
+        for (Line line : List.copyOf(lines.values())) {
+            Call paced = line.paced;
+            if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.sentAtNs >= Timing.STUCK_NS)) {
+                onEnded(paced);
+            }
+        }
+    }
+
+    private boolean isTrading() {
+        return seenFillBatches > 0 && nowNs - lastFillNs < Timing.STUCK_NS;
+    }
+
+    private void onEnded(Call call) {
+        Line line = lines.get(call.connection());
+        if (line != null && call.equals(line.paced)) {
+            line.paced = null;
+            send(call.connection(), isTrading());
+        }
+    }
+
+    private void send(long connection, boolean isPacing) {
+        Line line = Objects.requireNonNull(lines.get(connection));
+        while (!line.held.isEmpty() && !(isPacing && line.paced != null)) {
+            Held first = line.held.remove();
+            if (isPacing && first.sort == Sort.MUCH_REFERENCE_DATA) {
+                line.paced = first.call;
+                line.sentAtNs = nowNs;
+                next.accept(watched(first.call));
+            } else {
+                next.accept(first.call);
+            }
+        }
+        if (line.paced == null) {
+            lines.remove(connection);
+        }
+    }
+
+    /** The caller hears of a failure first, so that it can withdraw the batches that must not pass this one. */
+    private Call watched(Call call) {
+        return call.withReply(Reply.of(
+                applied -> {
+                    call.reply().succeed(applied);
+                    sequencerThread.execute(() -> onEnded(call));
+                },
+                failure -> {
+                    call.reply().fail(failure);
+                    sequencerThread.execute(() -> onEnded(call));
+                }));
+    }
+}
