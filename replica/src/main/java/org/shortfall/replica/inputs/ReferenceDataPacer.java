@@ -72,6 +72,8 @@ public final class ReferenceDataPacer {
         final Queue<Held> held = new ArrayDeque<>();
         @Nullable Call paced;
         long sentAtNs;
+        /** The next batch goes then, whether or not this one has had a reply. */
+        long endsAtNs;
     }
 
     private final Consumer<Call> next;
@@ -107,8 +109,9 @@ public final class ReferenceDataPacer {
         }
         for (Line line : List.copyOf(lines.values())) {
             Call paced = line.paced;
-            if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.sentAtNs >= Timing.STUCK_NS)) {
-                onEnded(paced);
+            if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.endsAtNs >= 0)) {
+ line.paced = null;
+ send(paced.connection(), isTrading());
             }
         }
     }
@@ -117,11 +120,11 @@ public final class ReferenceDataPacer {
         return seenFillBatches > 0 && nowNs - lastFillNs < Timing.STUCK_NS;
     }
 
+    /** A slow batch has left fills waiting, so they get the shard to themselves for twice as long as it overran. */
     private void onEnded(Call call) {
         Line line = lines.get(call.connection());
         if (line != null && call.equals(line.paced)) {
-            line.paced = null;
-            send(call.connection(), isTrading());
+            line.endsAtNs = nowNs + Math.min(2 * (nowNs - line.sentAtNs - Timing.ROUND_NS), Timing.BACKLOG_AGE_NS);
         }
     }
 
@@ -132,6 +135,7 @@ public final class ReferenceDataPacer {
             if (isPacing && first.sort == Sort.MUCH_REFERENCE_DATA) {
                 line.paced = first.call;
                 line.sentAtNs = nowNs;
+ line.endsAtNs = nowNs + Timing.STUCK_NS;
                 next.accept(watched(first.call));
             } else {
                 next.accept(first.call);

@@ -42,8 +42,22 @@ class ReferenceDataPacerTest {
         assertSent(1L, 5L, 6L, 7L);
 
         sent.getFirst().reply().fail(Failure.invalid("refused"));
+ trade(1);
 
         assertSent(1L, 5L, 6L, 7L, 2L, 3L);
+    }
+
+    @Test
+    void aSlowBatchIsFollowedByAPause() {
+        trade(0);
+        add(1, MUCH_REFERENCE_DATA, MUCH_REFERENCE_DATA);
+        trade(3 * Timing.ROUND_NS);
+        sent.getFirst().reply().fail(Failure.invalid("refused"));
+
+        trade(7 * Timing.ROUND_NS - 1);
+        assertSent(1L);
+        trade(7 * Timing.ROUND_NS);
+        assertSent(1L, 2L);
     }
 
     @Test
