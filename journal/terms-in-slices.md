@@ -1,7 +1,7 @@
 # A wave of new terms, in slices
 
-**The pacer that this page describes was withdrawn,** and is kept with its tests as [a patch](prototypes/terms-in-slices.patch). It had been adjusted against the four seeds of its simulator test, and failed 3 of 16 others.
-After later changes, one of the four gave stale answers too. It had not been shown to help at scale 1 either. The cheaper splits were kept.
+This page describes two pacers. The first, under "Decision", was withdrawn, and is kept with its tests as [a patch](prototypes/terms-in-slices.patch). It had been adjusted against the four seeds of its
+simulator test, and failed 3 of 16 others. ["The second attempt"](#the-second-attempt) made the work itself cheaper first.
 
 The benchmark's `terms` day sends 56,000 records at once: new rates and groups for every stock, house multipliers, symbols and expiries. Two hundred splits take effect at the same moment.
 Fills stopped for 1.7 s.
@@ -51,3 +51,37 @@ Both have changed since. No run at that scale has compared pacing with none on o
 ## Limits
 
 Splits that take effect at one time are still converted in one step. So is one change of terms, however many accounts hold the instrument. Other shards take the wave at shard 1's pace, and do not measure their own.
+
+## The second attempt
+
+`DaySpeed TERMS` plays the day through a ledger and four workers, with the whole book. It showed that the wave cost the workers nine seconds of CPU, which no pacer could hide.
+Figures are ms of the workers' CPU, from single runs on a shared machine. Each step that was compared gave the same hash of all answers.
+
+| Work | Before | After | What changed |
+|---|---|---|---|
+| 15,000 new groups | 5,500 to 6,300 | 2,260 | The round moves whole nets (`Regrouping`). Before, each position left its net and was put back |
+| The same | 2,260 | 1,680 | A round no longer sweeps all groups for classes that have yet to join one |
+| 200 splits | 1,200 to 1,450 | 830 | `TermsRehearsal` at a node's start. Fully compiled, they take 560. The wait on four cores fell from 730 to 355 ms |
+| Large arrays made by the wave | 740 MB | 210 MB | A slab is packed in place while its blocks still fit |
+| 30,000 house multipliers | 770 | The same | |
+| 10,000 expiries | 1,100 | About the same | Three fifths of it is the rounds after each batch |
+| A second of epochs afterwards, over a calm one | 2.0 to 2.3 | 1.8 to 2.1 | Accounts with a house multiplier are judged and answered from the totals, and a group's results take two cache lines |
+
+An all-grouped book still costs about twice a calm one. Each class adds ten results to its group's slot, in no order, and the slots don't fit a core's cache.
+
+### A pacer with no estimate
+
+`ReferenceDataPacer` is in the node that takes the batches, and admission knows nothing of it. While fills are being committed, a connection has one batch of reference data on its way at a time.
+After a batch that took over 50 ms, it pauses for twice the excess. It sizes nothing, so there was nothing to tune. The first pacer's simulator test passes unchanged, on its four seeds
+and on 60 new ones, and fails on all four without pacing.
+
+Its first version had no pause. At scale 1 that gave a fill p99 of 5,964 ms and a gap of 2,126. That build also allocated a vector for every class in every round, on a processor without AVX-512.
+
+With the pause, and with that fault fixed, one run each at scale 1 on 32 idle cores gave these figures in ms:
+
+| | Fill p99 at the three sites | Tick p99 | Longest gap | Stale |
+|---|---|---|---|---|
+| No pacer | 1,589; 4,063; 4,489 | 1,139 | 1,666 | 4.8% |
+| Pacer | 1,892; 1,810; 2,245 | 631 | 657 | 3.0% |
+
+The pacer halves the worst site's wait, and the best site waits a little longer. **The goal of 150 ms is still missed.** The wave's first second, which has the splits, has a p99 of 1.8 s in both runs.
