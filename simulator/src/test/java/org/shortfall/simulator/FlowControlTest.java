@@ -1,33 +1,33 @@
 package org.shortfall.simulator;
-import org.shortfall.protocol.Records;
-import org.shortfall.model.Method;
-import org.shortfall.model.Account;
-import org.shortfall.model.Input;
-import org.shortfall.protocol.InputBatch;
-import java.math.BigDecimal;
-import org.shortfall.protocol.service.Reply;
-import java.util.stream.Gatherers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.US;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Account;
+import org.shortfall.model.Input;
+import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Body;
+import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
+import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.inputs.Submission;
 import org.shortfall.replica.peers.Topic;
 

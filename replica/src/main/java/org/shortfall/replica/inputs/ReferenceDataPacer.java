@@ -1,32 +1,33 @@
 package org.shortfall.replica.inputs;
-import org.shortfall.model.Timing;
-import java.util.function.Consumer;
-import org.shortfall.protocol.service.Reply;
-import java.util.Queue;
-import org.shortfall.model.Expiry;
-import org.shortfall.model.OptionAdjustment;
-import org.shortfall.model.Input;
-import org.shortfall.model.Alias;
-import java.util.ArrayDeque;
-import org.shortfall.model.AccountChange;
-import org.shortfall.protocol.StampRequest;
-import org.shortfall.protocol.service.ShardService;
-import org.shortfall.model.InstrumentChange;
-import java.util.List;
-import org.shortfall.protocol.Records;
-import org.shortfall.model.Dividend;
-import org.shortfall.model.Account;
-import org.shortfall.model.Instrument;
-import java.util.Objects;
-import org.shortfall.model.Split;
-import org.shortfall.protocol.Body;
-import org.shortfall.model.SymbolChange;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.function.LongSupplier;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Account;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Alias;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.StampRequest;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
 import org.shortfall.replica.inputs.Submissions.Call;
 
 /**
@@ -70,7 +71,10 @@ public final class ReferenceDataPacer {
     /** A connection's paced batch, and those that wait for it. */
     private static final class Line {
         final Queue<Held> held = new ArrayDeque<>();
-        @Nullable Call paced;
+
+        @Nullable
+        Call paced;
+
         long sentAtNs;
         /** The next batch goes then, whether or not this one has had a reply. */
         long endsAtNs;
@@ -110,10 +114,19 @@ public final class ReferenceDataPacer {
         for (Line line : List.copyOf(lines.values())) {
             Call paced = line.paced;
             if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.endsAtNs >= 0)) {
- line.paced = null;
- send(paced.connection(), isTrading());
+                line.paced = null;
+                send(paced.connection(), isTrading());
             }
         }
+    }
+
+    /** Fails every call that has yet to go, for the same reason as {@link Submissions#withdrawAll}. */
+    public void withdrawHeld() {
+        List<Held> failed =
+                lines.values().stream().flatMap(line -> line.held.stream()).toList();
+        lines.clear();
+        failed.forEach(each ->
+                each.call.reply().fail(Failure.unavailable("the shard ran short of room while the inputs waited")));
     }
 
     private boolean isTrading() {
@@ -135,7 +148,7 @@ public final class ReferenceDataPacer {
             if (isPacing && first.sort == Sort.MUCH_REFERENCE_DATA) {
                 line.paced = first.call;
                 line.sentAtNs = nowNs;
- line.endsAtNs = nowNs + Timing.STUCK_NS;
+                line.endsAtNs = nowNs + Timing.STUCK_NS;
                 next.accept(watched(first.call));
             } else {
                 next.accept(first.call);

@@ -1,11 +1,4 @@
 package org.shortfall.replica.inputs;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import org.shortfall.protocol.service.Reply;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import org.shortfall.model.Timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.replica.inputs.ReferenceDataPacer.Sort.LITTLE_REFERENCE_DATA;
@@ -13,13 +6,21 @@ import static org.shortfall.replica.inputs.ReferenceDataPacer.Sort.MUCH_REFERENC
 import static org.shortfall.replica.inputs.ReferenceDataPacer.Sort.STAMP;
 import static org.shortfall.replica.inputs.ReferenceDataPacer.Sort.URGENT;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.inputs.ReferenceDataPacer.Sort;
 import org.shortfall.replica.inputs.Submissions.Call;
-import org.shortfall.protocol.service.Failure;
 
 class ReferenceDataPacerTest {
     private final List<Call> sent = new ArrayList<>();
     private final Set<Long> withdrawn = new HashSet<>();
+    private final List<Long> failed = new ArrayList<>();
     private long fillBatches;
     private long batches;
     private final ReferenceDataPacer pacer = new ReferenceDataPacer(sent::add, () -> fillBatches, Runnable::run);
@@ -42,7 +43,7 @@ class ReferenceDataPacerTest {
         assertSent(1L, 5L, 6L, 7L);
 
         sent.getFirst().reply().fail(Failure.invalid("refused"));
- trade(1);
+        trade(1);
 
         assertSent(1L, 5L, 6L, 7L, 2L, 3L);
     }
@@ -81,6 +82,18 @@ class ReferenceDataPacerTest {
         assertSent(1L, 2L, 3L);
     }
 
+    @Test
+    void heldBatchesFailWhenTheShardRunsShortOfRoom() {
+        trade(0);
+        add(1, MUCH_REFERENCE_DATA, MUCH_REFERENCE_DATA, LITTLE_REFERENCE_DATA);
+
+        pacer.withdrawHeld();
+        trade(Timing.STUCK_NS);
+
+        assertSent(1L);
+        assertThat(failed).containsExactly(2L, 3L);
+    }
+
     private void trade(long nowNs) {
         fillBatches++;
         pacer.tick(nowNs);
@@ -90,7 +103,14 @@ class ReferenceDataPacerTest {
         for (Sort sort : sorts) {
             long id = ++batches;
             pacer.add(
-                    new Call(new byte[0], connection, Priority.LIVE, id, false, Reply.of(_ -> {}, _ -> {}), () -> withdrawn.contains(id)),
+                    new Call(
+                            new byte[0],
+                            connection,
+                            Priority.LIVE,
+                            id,
+                            false,
+                            Reply.of(_ -> {}, _ -> failed.add(id)),
+                            () -> withdrawn.contains(id)),
                     sort);
         }
     }
