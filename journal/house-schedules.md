@@ -49,4 +49,4 @@ after the tiles have left the cache, and by their owner alone. Sweeping them ins
 A stress values an account with a schedule by the reference calculation, which is far slower than for other accounts.
 
 Three real nodes at scale 0.1 shared four cores of a busy host, at 4,000 fills and 15,000 ticks a second. In one run each, with schedules and without, an epoch took 7.7 and 3.6 ms of CPU.
-At the leader's site the median fill took 46 and 24 ms, and the median tick 88 and 47 ms. At about four times those rates, two of three runs with schedules had a gap of 3 to 4 s, and neither of two without did.
+At the leader's site the median fill took 46 and 24 ms, and the median tick 88 and 47 ms. At about four times those rates, two of three runs with schedules had a long gap (2.7 and 4 s), and neither of two without did.
