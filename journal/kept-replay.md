@@ -28,3 +28,6 @@ The folder had scale 1, and 10.3 million inputs between the snapshot and the pos
 | **With a tape of two longs a fill** | 5.8; 2.7 and 2.9 | 0.50 to 0.84 | 0.54 to 0.62 |
 
 Most of what a later question still costs is the restoring of names and instruments. A question more than about half a second of the peak before the last one starts from the file again.
+
+A replay guesses where to take its waypoint from the bytes that it has read for each position. After an empty first entry it took it at once, so the second question replayed everything again: 5.3 to 5.9 s at scale 0.5.
+It now takes another if the target turns out to be further off, and that question takes 0.5 to 0.9 s. A first question whose replay includes the opening load still takes 5 to 10 s at that scale.

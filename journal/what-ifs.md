@@ -25,3 +25,15 @@ Booking the trade in the engine and undoing it was not built. It would be quicke
 
 A move reprices every option that the account holds, so it can't take 5 ms. By the reference calculation it valued the account twice and kept every lot's working, and on a heap of 2.8 GB it once ended in a 503.
 A move with no trades now takes the path of a stress, which prices each instrument once, on the lent threads, and sums in longs. At scale 0.5, on four cores that also held three nodes and a feed, that took 0.35 s, 95% of it in pricing the market.
+
+## The scan, and details
+
+These are at scale 0.5, where the largest account has 150,000 lots, by HTTP with no feed, in single runs on four shared cores.
+
+| | Before | After |
+|---|---|---|
+| A what-if of one trade: the call; the worker's CPU, ms | 5.3; 2.9 | 1.6; 0.43 |
+| A detail: the call; the collector's CPU, ms | 753; 348, with cold code | 310 to 380; 103 to 141 |
+
+The scan had tested each slot of the hash table for emptiness first, a branch that can't be predicted. A detail had kept and sorted every position, and now keeps only its page.
+A small account's what-if costs a node about 0.4 ms of CPU, of which a tenth is the calculation.

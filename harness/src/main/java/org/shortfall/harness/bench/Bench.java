@@ -52,8 +52,7 @@ public record Bench(Workload workload, Schedule schedule, FillRoute route, Consu
     private void loseLeaderSite(LocalCluster cluster, Outage outage, RunClock clock) {
         long measuredFromNs = schedule.warmUpS() * Schedule.NS_PER_S;
         long thirdNs = (schedule.endNs() - measuredFromNs) / 3;
-        clock.sleepUntil(measuredFromNs + thirdNs);
-        String site = cluster.leaderSite();
+        String site = cluster.leaderSiteAfter(() -> clock.sleepUntil(measuredFromNs + thirdNs));
         progress.accept(String.format(Locale.ROOT, "Losing site %s at %.3f s", site, clock.nowNs() / 1e9));
         outage.begin(cluster, site);
         clock.sleepUntil(measuredFromNs + 2 * thirdNs);

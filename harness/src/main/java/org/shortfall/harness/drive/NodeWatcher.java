@@ -3,6 +3,7 @@ package org.shortfall.harness.drive;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import org.shortfall.client.ShortfallClient;
@@ -37,7 +38,9 @@ final class NodeWatcher extends Actor {
     @Override
     void work() {
         try (ShortfallClient client = stage.openClient()) {
-            ClockSurvey before = ClockSurvey.take(client, stage.clock());
+            // On a busy machine a survey takes seconds, and the first readings must not wait for it.
+            CompletableFuture<ClockSurvey> before = CompletableFuture.supplyAsync(
+                    () -> ClockSurvey.take(client, stage.clock()), Thread::startVirtualThread);
             for (long atNs = 0; atNs <= stage.schedule().endNs(); atNs += Schedule.NS_PER_S) {
                 stage.clock().sleepUntil(atNs);
                 config.nodes().stream()
@@ -45,7 +48,7 @@ final class NodeWatcher extends Actor {
                         .forEach(node -> ask(client, node));
             }
             stage.clock().sleepUntil(stage.graceEndNs());
-            Map<String, Long> offsetsNs = before.worstOffsetsNs(ClockSurvey.take(client, stage.clock()));
+            Map<String, Long> offsetsNs = before.join().worstOffsetsNs(ClockSurvey.take(client, stage.clock()));
             offsetsNs
                     .keySet()
                     .removeIf(node ->

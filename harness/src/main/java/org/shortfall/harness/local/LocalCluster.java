@@ -162,7 +162,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The site whose node leads the first shard, by the latest term that any node knows. */
     public String leaderSite() {
+        return leaderSiteAfter(() -> {});
+    }
+
+    /** Connects before the wait, since on a busy machine a new client takes seconds. */
+    public String leaderSiteAfter(Runnable wait) {
         return awaitStatus(
+                wait,
                 "a leader",
                 reports -> reports.stream()
                         .map(NodeReport::status)
@@ -188,9 +194,15 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private <T> T awaitStatus(String what, Function<List<NodeReport>, Optional<T>> wanted) {
-        long deadlineNs = System.nanoTime() + START_UP_LIMIT.toNanos();
+        return awaitStatus(() -> {}, what, wanted);
+    }
+
+    private <T> T awaitStatus(Runnable wait, String what, Function<List<NodeReport>, Optional<T>> wanted) {
         try (ShortfallClient client =
                 openClient(folder().config().sites().getFirst().name())) {
+            var _ = client.status();
+            wait.run();
+            long deadlineNs = System.nanoTime() + START_UP_LIMIT.toNanos();
             while (true) {
                 List<NodeReport> reports = client.status().join();
                 Optional<T> found = wanted.apply(reports);
