@@ -200,10 +200,13 @@ On real processes, `prototypes/nine-voters-cost.py` runs the benchmark's peak on
 | Nine, the leader's replica killed | 17, 145 | 54, 283 | 150 | 7.1 | 5.9; 5.2 |
 | Nine, the leader's site dark | 50, 319 | 53, 272 | 151 | 5.0 | |
 
+Three voters were not run at those commits. At a commit of the same hour, which had other changes to the workers, the peak had a fill p50 of 13 ms and a p99 of 36 ms, and B used 5.0 cores.
+Their far link carried 6 to 7 MB/s, and an earlier run with a dark site had a gap of 139 ms. So nine may add up to 9 ms to the median here, where nine journals share one disk. They add about two cores a shard.
 A witness takes 230 MiB, and the leader's sequencer thread goes from 35% of a core to 56%.
 One more run of the killed replica ended with no report. Its build had a known crash in touching the heap, and the run was repeated after that was fixed.
 
 With one HTTP client at B that sends 20 fills at a time, on four cores, killing A's replica took the median wait from 16 to 45 ms with three voters, and from 12 to 7 ms with nine, where B then leads.
+When the leader's site went dark, that client's longest wait in five trials was 129 to 335 ms with three voters (median 161), and 129 to 180 ms with nine (median 152). The host was busy.
 
 A site that catches up gets its entries three times over the far link, as its voters' streams are relayed only once they are level.
 
@@ -211,8 +214,8 @@ A site that catches up gets its entries three times over the far link, as its vo
 
 | Check | What ran | Result |
 |---|---|---|
-| `NineVotersSimulationTest`: the sequencer alone, with old and empty disks and replaced machines that wake up | 200 seeds, and 800 new ones | Passed |
-| `RandomFaultsTest` with nine: the shipped replica and witness | 325 seeds, and 520 new ones | Passed |
+| `NineVotersSimulationTest`: the sequencer alone, with old and empty disks and replaced machines that wake up | 200 seeds, and 2,400 new ones | Passed |
+| `RandomFaultsTest` with nine: the shipped replica and witness | 325 seeds, and 1,040 new ones | Passed |
 | `shortfall check --witnesses`, on four cores | Two runs of 12 faults each | One held every promise. The other's only complaint was the checker's own bug: it did not expect the note on a price that is five minutes old |
 | `record.py --witnesses`, on four cores | 10 faults, and 17 with TLS | Every check held |
 | `WitnessesIT` | A conversion, the loss of two sites, and a reshard | Passed |
