@@ -73,7 +73,9 @@ final class FairQueue {
         if (line == null) {
             return;
         }
-        turnsOf(line.byRequest.firstEntry().getValue().priority()).lines.remove(line);
+        // Its first batch need not be the one that it was queued for, as an older one may have been sent again since.
+        live.lines.remove(line);
+        backlog.lines.remove(line);
         for (long request : withdrawal.requests()) {
             Submission dropped = line.byRequest.remove(request);
             if (dropped != null) {

@@ -40,6 +40,15 @@ class FairQueueTest {
         assertThat(take(LIVE, 1)).containsExactly(2L);
     }
 
+    @Test
+    void aWithdrawnLineHasNoTurnThoughAnOlderBatchOfAnotherPriorityCameLate() {
+        add(1, LIVE, 10, 2);
+        add(1, BACKLOG, 10, 1);
+        queue.withdraw(new Withdrawal(7, 1, List.of(1L, 2L)));
+        assertThat(queue.has(LIVE)).isFalse();
+        assertThat(queue.has(BACKLOG)).isFalse();
+    }
+
     private void add(long connection, Priority priority, int bytes, long... requests) {
         LongStream.of(requests)
                 .mapToObj(request -> new InputBatch(7, request, ByteBuffer.allocate(bytes)))
