@@ -151,6 +151,23 @@ class SchedulesTest {
         assertThat(requirement()).isEqualByComparingTo("50000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeOfSymbolMustStateItsTypeIfThatDecidesWhetherARowGoesOn(boolean hasSplit) {
+        use("instrument=X long_rate=0.5", "rules");
+        if (hasSplit) {
+            desk.send(ContractDesk.split(1, 2, 1, NOW_S, NOW_S));
+        }
+        desk.send(terms("Y kind=stock class=IDX label=tech price=" + (hasSplit ? 50 : 100)));
+
+        Outcome outcome = desk.send(symbolChange("X new_symbol=Y"));
+
+        assertThat(requirement()).isEqualByComparingTo("50000");
+        assertThat(outcome).isEqualTo(Outcome.REFUSED);
+        assertThat(desk.send(symbolChange("X new_symbol=Y type=rename"))).isEqualTo(Outcome.SAVED);
+        assertThat(requirement()).isEqualByComparingTo("50000");
+    }
+
     private static Input symbolChange(String cells) {
         return Rows.of(RowKind.SYMBOL_CHANGES, "instrument=" + cells);
     }

@@ -173,6 +173,13 @@ public final class Schedules implements Section {
                 entry.schedule.minimumEquity().stripTrailingZeros(), byInstrument, byClass, byLabel, ofAll);
     }
 
+    /** Whether any schedule has other rows for one instrument, or its class, than for the other. */
+    public boolean differ(int one, int other) {
+        return inForce.values().stream()
+                .flatMap(schedule -> Stream.of(schedule.byInstrument(), schedule.byClass()))
+                .anyMatch(rows -> !Objects.equals(rows.get(one), rows.get(other)));
+    }
+
     /**
      * Moves an instrument's rows, and those of its class, to the instrument that it has been joined with. A row ends instead if that has one of its own.
      *
