@@ -169,5 +169,21 @@ With short pauses, the worst second's p99 at a snapshot was still 400 to 790 ms 
 I suspected the disk. Three processes that each wrote 185 MB, with a sync every 512 KiB, took 0.5 s, and the longest sync of a journal beside them was 7 ms. `O_DIRECT`, dropping the pages and pacing the writes changed nothing.
 A flight recording showed no burst of deoptimization either.
 
-A snapshot's slices take all of the `ledger` thread's spare time for about a second. The leader counted them as the cost of its inputs, concluded that the thread was full, and narrowed the admission window.
+A snapshot's slices take all of the `ledger` thread's spare time for about a second. The leader counted them as the cost of its inputs, which narrows the admission window. I found that by reading, and did not trace the window.
 Slices of snapshots and lists are now left out of that count.
+In the next run, which had other changes too, the worst seconds of four snapshots had 90, 737, 84 and 64 ms. Both hosts were disturbed.
+
+### Where it stands
+
+The aim of 10 ms is missed. These are three nodes of one run of 70 s at the peak, on a disturbed Zen 3 host. They kept 2.9 to 3.0 GB resident. Times are in ms.
+
+| Collector threads; young generation | Pauses | Median | p90 | Longest |
+|---|---|---|---|---|
+| 8; 160 MB (chosen) | 88 | 10.4 | 18.1 | 23.1 |
+| 3; 160 MB | 98 | 10.6 | 17.9 | 29.7 |
+| 4; 80 MB, with 64 mixed collections | 165 | 10.0 | 17.0 | 27.7 |
+
+Neither threads nor size moved the median, so my limit of 3 ms leaves something out. I did not find what. The longest pauses are in snapshots, and copy 37 to 58 MB.
+
+One quiet run with the old options had only 47 pauses in 120 s, with a median of 12 and a longest of 24, and 3.4 GB resident. So the new options save memory and end the endless marking, but pause more often than the old ones at their best, and hardly more briefly.
+In that run pauses were 3 to 4 ms of the p99 waits, and not the largest part, as we had guessed. Shenandoah without generations is the next thing to time.

@@ -22,6 +22,7 @@ The test later failed four runs of five on four cores, by up to 5 MB, and once o
 |---|---|---|
 | The collector's filler objects, which a histogram counts | -1.1 to 3.6 MB | They are not counted |
 | A worker's slab of records, which kept its largest size | 2.5 MB | It shrinks before a round if it is mostly empty |
-| Spare pages of the latest snapshot | Up to 2.2 MB | The least of six days' sizes counts |
+| Spare pages of the latest snapshot | Up to 2.2 MB | Only as many are kept as each of the last three snapshots needed |
 
 The growth of 32 MB was not reproduced. It equals the usual 3.5 MB and one whole ring of recent fills, so I infer that one snapshot was slow enough for every page to change.
+A snapshot that is under way during the measurement still holds its copies. Taking the least of six days' sizes would hide those, and was withdrawn because it loosened the test.

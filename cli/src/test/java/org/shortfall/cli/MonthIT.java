@@ -52,14 +52,6 @@ class MonthIT {
     private static final int SETTLING_DAYS = 15;
 
     private static final int MONTH = 31;
-
-    /**
-     * A node holds a second copy of each page that changed during its latest snapshot, which is 28 MB if that one was slow. Such copies only
-     * add to the heap, and a leak only grows, so the least size on the month's last day and on these later ones counts.
-     */
-    private static final int LATER_DAYS = 5;
-
-    private static final int DAYS = SETTLING_DAYS + MONTH + LATER_DAYS;
     private static final int ACCOUNTS = 20;
     private static final int CALLS = 500;
     private static final int FILLS = 30_000;
@@ -71,7 +63,7 @@ class MonthIT {
     /** Room for a day's contracts to have rested longer, and for the stream's history and the receipts to grow. */
     private static final long MOST_GROWTH_BYTES = 4 << 20;
 
-    private final LocalDate first = LocalDate.now(ZoneOffset.UTC).minusDays(DAYS);
+    private final LocalDate first = LocalDate.now(ZoneOffset.UTC).minusDays(SETTLING_DAYS + MONTH);
     private long sent;
 
     @Test
@@ -89,12 +81,6 @@ class MonthIT {
             IntStream.range(SETTLING_DAYS, SETTLING_DAYS + MONTH).forEach(day -> live(client, day));
 
             List<Long> after = liveBytes(cluster);
-            for (int day = DAYS - LATER_DAYS; day < DAYS; day++) {
-                live(client, day);
-                List<Long> later = liveBytes(cluster);
-                IntStream.range(0, after.size())
-                        .forEach(node -> after.set(node, Math.min(after.get(node), later.get(node))));
-            }
             for (int node = 0; node < before.size(); node++) {
                 assertThat(after.get(node)).isLessThan(before.get(node) + MOST_GROWTH_BYTES);
             }
@@ -105,7 +91,8 @@ class MonthIT {
                             .orElseThrow()
                             .margin()
                             .equity())
-                    .isEqualByComparingTo(BigDecimal.valueOf(200L * DAYS * (FILLS + EXECUTIONS) / ACCOUNTS));
+                    .isEqualByComparingTo(
+                            BigDecimal.valueOf(200L * (SETTLING_DAYS + MONTH) * (FILLS + EXECUTIONS) / ACCOUNTS));
         }
     }
 

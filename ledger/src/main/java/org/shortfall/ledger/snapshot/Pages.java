@@ -20,6 +20,10 @@ public final class Pages {
     private final List<long[]> spare = new ArrayList<>();
     private int loans;
 
+    // How many pages were copied during each of the two previous loans.
+    private int lastCopies = Integer.MAX_VALUE;
+    private int earlierCopies = Integer.MAX_VALUE;
+
     public Pages(int pageLongs) {
         this(new long[pageLongs]);
     }
@@ -64,9 +68,12 @@ public final class Pages {
     /** Call once for each {@link #lend}. */
     public void endLoan() {
         if (--loans == 0) {
-            // Pages that a whole loan did not need are left from a busier one.
+            // It keeps only as many as each of the last three loans needed, so one slow snapshot leaves nothing behind.
+            int kept = Math.min(onlyLent.size(), Math.min(lastCopies, earlierCopies));
+            earlierCopies = lastCopies;
+            lastCopies = onlyLent.size();
             spare.clear();
-            spare.addAll(onlyLent);
+            spare.addAll(onlyLent.subList(0, kept));
             onlyLent.clear();
         }
     }

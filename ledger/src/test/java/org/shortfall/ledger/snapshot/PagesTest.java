@@ -48,6 +48,21 @@ class PagesTest {
     }
 
     @Test
+    void theCopiesOfOneBusySnapshotAreNotKept() {
+        Pages pages = new Pages(2);
+        Set<Object> first = new HashSet<>();
+        IntStream.range(0, PAGES).forEach(page -> first.add(pages.write(page)));
+        pages.lend();
+        pages.endLoan();
+
+        for (int busy = 0; busy < 2; busy++) {
+            pages.lend();
+            assertThat(IntStream.range(0, PAGES).mapToObj(pages::write)).noneMatch(first::contains);
+            pages.endLoan();
+        }
+    }
+
+    @Test
     void snapshotAfterSnapshotMakesNoNewPages() {
         Pages pages = new Pages(2);
         Set<Object> seen = new HashSet<>();
