@@ -17,6 +17,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
 import org.shortfall.model.SessionReport;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Receipt;
 
@@ -159,10 +160,16 @@ final class ShardLine implements AutoCloseable {
                 seenPosition = receipt.position();
                 return receipt.outcomes()[0] != Outcome.REFUSED;
             } catch (ExecutionException e) {
-                if (Booker.isInvalid(e)) {
+                if (!Booker.isInvalid(e)) {
+                    Thread.sleep(RETRY_PAUSE);
+                    continue;
+                }
+                // During an upgrade, another shard's node may run the previous release, which rejects a new field.
+                Records older = body.asIn(Version.PREVIOUS);
+                if (older.inputs().equals(body.inputs())) {
                     return false;
                 }
-                Thread.sleep(RETRY_PAUSE);
+                body = older;
             }
         }
     }
