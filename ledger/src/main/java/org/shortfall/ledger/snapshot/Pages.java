@@ -20,7 +20,8 @@ public final class Pages {
     private final List<long[]> spare = new ArrayList<>();
     private int loans;
 
-    // How many pages were copied during each of the two previous loans.
+    // How many pages were copied during the present loan, and during each of the two before it.
+    private int copies;
     private int lastCopies = Integer.MAX_VALUE;
     private int earlierCopies = Integer.MAX_VALUE;
 
@@ -71,7 +72,8 @@ public final class Pages {
             // It keeps only as many as each of the last three loans needed, so one slow snapshot leaves nothing behind.
             int kept = Math.min(onlyLent.size(), Math.min(lastCopies, earlierCopies));
             earlierCopies = lastCopies;
-            lastCopies = onlyLent.size();
+            lastCopies = copies;
+            copies = 0;
             spare.clear();
             spare.addAll(onlyLent.subList(0, kept));
             onlyLent.clear();
@@ -93,6 +95,7 @@ public final class Pages {
             Arrays.fill(pages, oldLength, pages.length, blank);
         }
         if (holders[page] == KEPT_BY_COPY || loans > 0) {
+            copies += loans > 0 ? 1 : 0;
             long[] old = pages[page];
             pages[page] = spare.isEmpty() ? new long[old.length] : spare.removeLast();
             System.arraycopy(old, 0, pages[page], 0, old.length);
