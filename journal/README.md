@@ -162,5 +162,11 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [session-progress.md](session-progress.md): A drop copy's progress lives in the journal.
 - [stated-limits-of-clients.md](stated-limits-of-clients.md): Limits of the clients that the promises state.
 - [what-a-statement-may-include.md](what-a-statement-may-include.md): What a statement may include.
+- [heap-growth-in-a-month.md](heap-growth-in-a-month.md): What grows in MonthIT.
+- [lossy-feeds.md](lossy-feeds.md): A price is fresh only while a site can vouch for it.
+- [money-by-its-fields.md](money-by-its-fields.md): Money is identified by its fields.
+- [old-terms.md](old-terms.md): Telling an old file from a true return.
+- [runs-of-0.6.md](runs-of-0.6.md): Runs at scale 1 on the way to 0.6.
+- [spreads-across-nodes.md](spreads-across-nodes.md): What ties a spread's forms together.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.

@@ -199,8 +199,10 @@ On real processes, `prototypes/nine-voters-cost.py` runs the benchmark's peak on
 | The same, another run | 22, 90 | 61, 139 | | 7.0 | 5.4; 4.8; 0.32 |
 | Nine, the leader's replica killed | 17, 145 | 54, 283 | 150 | 7.1 | 5.9; 5.2 |
 | Nine, the leader's site dark | 50, 319 | 53, 272 | 151 | 5.0 | |
+| Three, no fault, on a disturbed host | 25, 92 | 62, 344 | | 7.0 | 5.4; 4.8 |
+| The same run, the leader's replica killed | 55, 285 | 57, 252 | 210 | 7.0 | 5.6; 5.1 |
 
-Three voters were not run at those commits. At a commit of the same hour, which had other changes to the workers, the peak had a fill p50 of 13 ms and a p99 of 36 ms, and B used 5.0 cores.
+The run of three was of the same commit as the killed replica among nine. At a commit of the same hour, which had other changes to the workers, the peak had a fill p50 of 13 ms and a p99 of 36 ms, and B used 5.0 cores.
 Their far link carried 6 to 7 MB/s, and an earlier run with a dark site had a gap of 139 ms. So nine may add up to 9 ms to the median here, where nine journals share one disk. They add about two cores a shard.
 A witness takes 230 MiB, and the leader's sequencer thread goes from 35% of a core to 56%.
 One more run of the killed replica ended with no report. Its build had a known crash in touching the heap, and the run was repeated after that was fixed.
