@@ -49,6 +49,18 @@ The two kinds of help were not timed apart. Helping with tiles costs about 2% mo
 
 The pacer also goes by the median of the last three epochs, since a single slow one has usually met a collection. That was not timed.
 
+## A shorter interval
+
+On the quiet host, the slowest ticks waited 32 of their 69 ms for the next cut, and 22 for the round. So we let intervals of 25 and 20 ms take turns, after the fix for AVX2. The host took some of the cores' time.
+
+| Least interval | Fill, p50 / p99 | Tick, p50 / p99 |
+|---|---|---|
+| **25 ms** | 16 / 71 | 42 / 88 |
+| 20 ms | 18 / 61 | 41 / 96 |
+
+That one run shows no gain, so the interval stays. A quiet run of the same build gave only its totals, for both intervals together: p99 of 39 ms for fills and 68 for ticks, and 69 ms of CPU an epoch against 75
+before the fix, on another seed. The allocation was therefore only a small part of an epoch's CPU. We think that most of the rest is the slower processor, but have not run `EngineBench` on it.
+
 ## The kernels
 
 The limit for a calm round is [about 8 ms](sheet.md#the-limit). Of 32 ms on a quiet host, records took 17: 3 to stream them, 11 with everything in the cache, and 3 more for rows and totals that were not.
