@@ -102,7 +102,7 @@ The rule does not end the other known seeds, whose traces were read again. In 49
 reports as the old sequence had numbers. In 810083 and 810211 it loses its store before any report is journaled. Either sends just what a well-behaved venue sends, which other tests require to be quiet.
 Seed 501388 is a false flag of the known kind: two nodes die while the two shards stall in turn.
 
-Some 20,000 further seeds found five more losses with no flag, and a false flag. Each is now a case in `AnyVenueTest`.
+Some 45,000 further seeds found six more losses with no flag, and a false flag. Each that is fixed is a case in `AnyVenueTest`.
 
 | Seed | Cause | Rule |
 |---|---|---|
@@ -111,9 +111,11 @@ Some 20,000 further seeds found five more losses with no flag, and a false flag.
 | 2002347 | A second copy that logged out and on again was taken to cover its own earlier break | Its coverage never reaches back over a break |
 | 2108288 | Only an unanswered Logon showed the reset, and the shards forgot it | They keep it until the connection that it may have ended is heard again or settled |
 | 2205238 | The same, but the Logon was cut or refused before the shards heard of it | Every authenticated Logon is journaled, answered or not |
+| 2409756 | The connection whose Logon showed the reset was taken up, and so no longer listed | Still open. [A patch](prototypes/logon-of-a-reset.patch) keeps that Logon too. It caused no failure in 10,000 new seeds, but has not been run on the default ones |
 | 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It also does once the sequence, with a report in it, is judged to be the same |
 
-Seed 2008331 is another lost store, and 2301676 another reset after a Logout. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.
+Seed 2008331 is another lost store, and 2301676, 2406216, 2409491, 2507558 and 2509252 are further resets after a Logout.
+Seeds 2404143, 2408687 and 2506209 are false flags while shards stall. Seed 2105044 is a false `conflict`, when two copies deliver two corrections of one trade that have the same TransactTime.
 
 ## What failed
 
