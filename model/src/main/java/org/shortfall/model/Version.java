@@ -15,13 +15,14 @@ public enum Version {
     V3(3),
     V4(4),
     V5(5),
-    V6(6);
+    V6(6),
+    V7(7);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V6;
+    public static final Version CURRENT = V7;
 
     /** That of the release from which a running cluster can be upgraded node by node. */
-    public static final Version PREVIOUS = V5;
+    public static final Version PREVIOUS = V6;
 
     private final int number;
 
