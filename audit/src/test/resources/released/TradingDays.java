@@ -93,13 +93,11 @@ public class TradingDays {
     /** Each seed favours another kind of input. */
     @SuppressWarnings("unchecked")
     static void everyKind() throws Exception {
-        var journal = Class.forName("org.shortfall.ledger.EveryKindJournal").getDeclaredMethod("of", int.class, int.class);
-        journal.setAccessible(true);
         for (int seed = 1; seed < InputKind.values().length; seed++) {
-            ((List<Body>) journal.invoke(null, seed, 30)).forEach(TradingDays::commit);
+            ((List<Body>) callTestHelper("EveryKindJournal", "of", seed, 30)).forEach(TradingDays::commit);
         }
         // Each seed starts at the same time, so the snapshots are taken where only the longest has been.
-        List<Body> longest = (List<Body>) journal.invoke(null, 0, 500);
+        List<Body> longest = (List<Body>) callTestHelper("EveryKindJournal", "of", 0, 500);
         for (int at = 0; at < longest.size(); at++) {
             if (longest.get(at) instanceof Epoch epoch) {
                 commit(new EntryTime(epoch.timeNs()));
@@ -127,6 +125,8 @@ public class TradingDays {
         adjustments();
         sessions();
         reusedNamesAndJumps();
+        schedulesAndSpan();
+        joins();
         files.snapshot();
         expiries();
         trade(15, 0.003);
@@ -147,6 +147,8 @@ public class TradingDays {
                 commit(new Activation(Version.V4));
             } else if (at == 205) {
                 commit(new Activation(Version.V5));
+            } else if (at == 212) {
+                commit(new Activation(Version.V6));
             }
             commit(bodies.get(at));
         }
@@ -201,7 +203,7 @@ public class TradingDays {
                         listed.get(held[at]).kind() == Kind.FUTURE ? price(marks.get(held[at]) * 0.99) : null));
             }
             if (!account.equals("box")) {
-                inputs.add(new LoadNotice(account, nowNs, true));
+                inputs.add(new LoadNotice(account, nowNs, true, true));
             }
             send(inputs.toArray(Input[]::new));
         }
@@ -359,6 +361,69 @@ public class TradingDays {
         trade(6, 0.001);
     }
 
+    /** Each kind of row, an inverse fund under a schedule, and two days' SPAN files, the second with a snapshot between its parts. */
+    static void schedulesAndSpan() {
+        HouseRates high = new HouseRates(price(0.6), price(0.7), price(0.3), price(0.25), price(0.2), price(0.1), price(0.3));
+        send(new Schedule("GOLD", BigDecimal.valueOf(2000), List.of(
+                new Schedule.Row(Schedule.Target.ALL, "", HouseRates.ofLongRate(price(0.35))),
+                new Schedule.Row(Schedule.Target.CLASS, "IDX", high),
+                new Schedule.Row(Schedule.Target.INSTRUMENT, "PENCE", high),
+                new Schedule.Row(Schedule.Target.INSTRUMENT, "OTHER", new HouseRates(ONE, null, null, ONE, null, null, null)),
+                new Schedule.Row(Schedule.Target.INSTRUMENT, "STK", high)), nowNs));
+        for (String account : List.of("p-group", "p-hedged", "foreign", "long-short", "collar", "trader")) {
+            send(AccountChange.ofSchedule(account, "GOLD"));
+        }
+        send(terms("F kind=future price=50 multiplier=1 contract_margin=100 span_series=X:F:197006"),
+                terms("FC kind=call underlying=F price=6 expiry=2026-09-01 strike=45 span_series=X:F:197006"),
+                Account.complete("cleared", Method.RULES, BigDecimal.valueOf(5000)), Account.complete("paid", Method.RULES, BigDecimal.valueOf(20)),
+                fill("cleared", "F", 2, 50), fill("cleared", "FC", -1, 6), fill("paid", "FC", 3, 6));
+        spanFile(0, 900).forEach(TradingDays::send);
+        trade(4, 0.001);
+        send(spanFile(1, 950).getFirst());
+        files.snapshot();
+        send(spanFile(1, 950).getLast());
+    }
+
+    @SuppressWarnings("unchecked")
+    static List<SpanPart> spanFile(int day, long scanRisk) {
+        return (List<SpanPart>) callTestHelper("SpanFilesTest", "file", (int) MONDAY.toEpochDay() + day, scanRisk, "USD", new String[0]);
+    }
+
+    static Input terms(String row) {
+        return (Input) callTestHelper("Rows", "terms", row);
+    }
+
+    static Object callTestHelper(String type, String name, Object... arguments) {
+        try {
+            var method = Arrays.stream(Class.forName("org.shortfall.ledger." + type).getDeclaredMethods())
+                    .filter(it -> it.getName().equals(name) && it.getParameterCount() == arguments.length).findFirst().orElseThrow();
+            method.setAccessible(true);
+            return method.invoke(null, arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** An alias, a rename and a merger each join two stocks that have holders, actions and a schedule's row. The old name is then used again. */
+    static void joins() {
+        for (String join : List.of("ALIAS", "RENAME", "MERGER")) {
+            String from = join + "-OLD", to = join + "-NEW", account = join.toLowerCase(Locale.ROOT);
+            long beforeNs = nowNs;
+            send(Instrument.stock(from, price(20)), Instrument.stock(to, price(21)), Account.complete(account, Method.RULES, BigDecimal.valueOf(9000)),
+                    new Schedule(join, List.of(new Schedule.Row(Schedule.Target.INSTRUMENT, from, HouseRates.ofLongRate(price(0.9))))),
+                    AccountChange.ofSchedule(account, join), fill(account, from, 100, 20), fill(account, to, 50, 21));
+            nowNs += 2 * SECOND;
+            epoch("STK");
+            send(new Dividend("actions", ++sequence, to, price(0.5), nowNs - SECOND), new Dividend("vendor", ++sequence, to, price(0.51), nowNs - SECOND));
+            send(join.equals("ALIAS") ? new Alias(to, from) : new SymbolChange(from, to, nowNs - SECOND, SymbolChange.Type.valueOf(join)));
+            nowNs += SECOND;
+            send(new Fill("oms", ++sequence, account, "", from, 10, price(20), beforeNs), fill(account, from, 5, 20),
+                    new Tick(from, price(19), nowNs), new PriceOverride(from, price(18), "kim", "halted", nowNs), new Alias(from, join + "-ISIN"));
+            send(new Account(account + "-late", Method.RULES, BigDecimal.ZERO), CutOff.ofOpening(account + "-late", beforeNs),
+                    new OpeningPosition(account + "-late", "", from, Quantity.of(30), null), new OpeningPosition(account + "-late", "", to, Quantity.of(30), null));
+        }
+    }
+
     static ExecutionId execution(String execId, Side side) {
         return new ExecutionId("venue", MONDAY, execId, "p-trader", side);
     }
@@ -390,8 +455,8 @@ public class TradingDays {
         long stamp = commit(new StampRequest(nowNs)).number();
         commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
         commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
-        commit(new Carried(2, 1, 0, Version.V5, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
-        commit(new Carried(2, 2, 1, Version.V5, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+        commit(new Carried(2, 1, 0, Version.V6, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V6, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
                 new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
         commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
         trade(3, 0.002);
@@ -407,6 +472,9 @@ public class TradingDays {
         double mark = Math.max(0, isCall ? spot - strike : strike - spot) + 0.02 + 0.4 * deviation * Math.exp(-1.5 * Math.abs(spot - strike) / deviation);
         list(new Instrument(name, isCall ? Kind.CALL : Kind.PUT, price(mark), on.kind() == Kind.FUTURE ? on.multiplier() : 100, parts[0],
                 price(strike), EXPIRIES.get(parts[1]), 0, Rates.DEFAULT, Instrument.ALWAYS_LIQUID, on.currency(), "main"));
+        if (name.startsWith("IDX")) {
+            list(((InstrumentChange) terms(name + " settles=pm")).applyTo(listed.get(name), listed::get));
+        }
     }
 
     static Instrument plain(String name, Kind kind, double mark, String multiplier, Rates rates, long liquid, String currency) {
@@ -430,7 +498,7 @@ public class TradingDays {
 
     static Applied send(Input... inputs) {
         commit(new EntryTime(nowNs));
-        Applied applied = commit(new Timed(nowNs, new Records(random.nextLong(), List.of(inputs))));
+        Applied applied = commit(new Timed(nowNs, new Records(random.nextLong(), Arrays.stream(inputs).map(Stated::asEdit).toList())));
         applied.reasons().forEach((at, reason) -> System.out.println(inputs[at].getClass().getSimpleName() + ": " + reason));
         return applied;
     }
