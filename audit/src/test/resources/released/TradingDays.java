@@ -498,12 +498,14 @@ public class TradingDays {
 
     static Applied send(Input... inputs) {
         commit(new EntryTime(nowNs));
-        Applied applied = commit(new Timed(nowNs, new Records(random.nextLong(), Arrays.stream(inputs).map(Stated::asEdit).toList())));
+        Applied applied = commit(new Timed(nowNs, new Records(random.nextLong(), List.of(inputs))));
         applied.reasons().forEach((at, reason) -> System.out.println(inputs[at].getClass().getSimpleName() + ": " + reason));
         return applied;
     }
 
-    static Applied commit(Body body) {
+    static Applied commit(Body given) {
+        // A rig takes each undated input for an edit, so the journal must too.
+        Body body = (Body) callTestHelper("Rig", "asEdits", given);
         files.commit(body);
         Applied applied = rig.apply(body);
         if (!applied.heldDeliveries().isEmpty()) {
