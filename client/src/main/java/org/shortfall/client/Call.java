@@ -1,8 +1,10 @@
 package org.shortfall.client;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Response;
 
@@ -75,9 +77,9 @@ abstract class Call {
         return false;
     }
 
-    /** Whether the failure comes from a node of the previous release, which could not read a field that is new in this one. */
-    boolean wasTooNew(Failure failure) {
-        return false;
+    /** If the failure comes from a node of an earlier release that could not read a newer field, the latest version that it may have. */
+    Optional<Version> olderVersionShownBy(Failure failure) {
+        return Optional.empty();
     }
 
     /** Whether its first response is its last. */

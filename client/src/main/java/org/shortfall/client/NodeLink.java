@@ -12,6 +12,7 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Timing;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.NameSpace;
@@ -55,16 +56,16 @@ final class NodeLink {
     }
 
     /**
-     * Whether the node has failed to read an input of this release on the present connection. Its shard then still follows
-     * the previous version of the rules, and would drop the dispensable fields at any node.
+     * The latest version whose inputs the node has not failed to read on the present connection. Its shard follows no later
+     * one, and would drop the dispensable fields of those at any node.
      */
-    boolean runsPreviousRelease() {
-        return attempt != null && attempt.runsPreviousRelease;
+    Version readsUpTo() {
+        return attempt == null ? Version.CURRENT : attempt.readsUpTo;
     }
 
-    void notePreviousRelease() {
-        if (attempt != null) {
-            attempt.runsPreviousRelease = true;
+    void noteReadsUpTo(Version version) {
+        if (attempt != null && attempt.readsUpTo.has(version)) {
+            attempt.readsUpTo = version;
         }
     }
 
@@ -219,7 +220,7 @@ final class NodeLink {
 
         private long reachedPosition;
         private int introducedIn;
-        private boolean runsPreviousRelease;
+        private Version readsUpTo = Version.CURRENT;
         private boolean offeredToKeepReasons;
         private @Nullable ReasonLists keptReasons;
 

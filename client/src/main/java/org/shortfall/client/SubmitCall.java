@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
@@ -34,6 +35,7 @@ final class SubmitCall extends Call {
 
     private final long batch = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private final boolean isInLine;
+    private @Nullable Body lastSent;
     private int copies;
 
     /** Whether the batch is all of one call, which may then be refused whole. */
@@ -71,20 +73,23 @@ final class SubmitCall extends Call {
             }
         }
         copies++;
+        lastSent = link.readsUpTo() != Version.CURRENT && body instanceof Records records
+                ? records.asIn(link.readsUpTo())
+                : body;
         link.send(new Request.Submit(
                 id,
                 batch,
                 isInLine ? router.oldestInLine() : Request.Submit.UNORDERED,
                 isWholeCall,
                 withAnswers,
-                link.runsPreviousRelease() && body instanceof Records records ? records.asIn(Version.PREVIOUS) : body));
+                lastSent));
     }
 
     @Override
-    boolean wasTooNew(Failure failure) {
-        return failure.message().startsWith(Smile.MALFORMED)
-                && body instanceof Records records
-                && !Version.PREVIOUS.has(records.neededVersion());
+    Optional<Version> olderVersionShownBy(Failure failure) {
+        return failure.message().startsWith(Smile.MALFORMED) && lastSent instanceof Records records
+                ? records.neededVersion().previousAmongPeers()
+                : Optional.empty();
     }
 
     @Override

@@ -17,7 +17,6 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
 import org.shortfall.model.SessionReport;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Receipt;
 
@@ -164,8 +163,11 @@ final class ShardLine implements AutoCloseable {
                     Thread.sleep(RETRY_PAUSE);
                     continue;
                 }
-                // During an upgrade, another shard's node may run the previous release, which rejects a new field.
-                Records older = body.asIn(Version.PREVIOUS);
+                // During an upgrade, another shard's node may run an earlier release, which rejects a new field.
+                Records older = body.neededVersion()
+                        .previousAmongPeers()
+                        .map(body::asIn)
+                        .orElse(body);
                 if (older.inputs().equals(body.inputs())) {
                     return false;
                 }

@@ -85,7 +85,7 @@ public final class Rig implements LedgerListener {
         this(1, workers, seed, version);
     }
 
-    private Rig(int shard, int workers, long seed, Version version) {
+    Rig(int shard, int workers, long seed, Version version) {
         random = new Random(seed);
         ledger = new Ledger(
                 shard,

@@ -15,8 +15,8 @@ public record Account(
         Method method,
         BigDecimal cash,
         @Added @Nullable Long houseMultiplier,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs,
-        @Added(since = Version.V6, dispensable = true) boolean complete)
+        @Added(since = Version.V6) long statedAtNs,
+        @Added(since = Version.V6) boolean complete)
         implements Input.ForAccount, Stated<Account> {
     public Account {
         Limits.name("account", account);

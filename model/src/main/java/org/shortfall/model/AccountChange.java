@@ -16,7 +16,7 @@ public record AccountChange(
         @Nullable Method method,
         @Nullable BigDecimal cash,
         @Added @Nullable Long houseMultiplier,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs,
+        @Added(since = Version.V6) long statedAtNs,
         @Added(since = Version.V6) @Nullable String schedule)
         implements Input.ForAccount, Stated<AccountChange> {
     public AccountChange {

@@ -20,8 +20,9 @@ public @interface Added {
     Version since() default Version.V1;
 
     /**
-     * Whether a node leaves this component out while an earlier version is in effect, because the earlier rules do
-     * without it. Otherwise an input that states it has to wait for its version.
+     * Whether a node leaves this component out while an earlier version is in effect. That is right only for a value which
+     * the product derives from a message that the earlier release took as it was. A field that a sender states is never
+     * dispensable: its input waits for the version that honours it.
      */
     boolean dispensable() default false;
 }

@@ -16,8 +16,7 @@ public record Expiry(
         long price,
         @Added boolean lapsesInTheMoney,
 
-        @Added(since = Version.V6, dispensable = true) @Nullable
-        Long underlyingPrice)
+        @Added(since = Version.V6) @Nullable Long underlyingPrice)
         implements Input.ForEveryShard {
     public Expiry {
         Limits.name("instrument", instrument);

@@ -5,7 +5,7 @@ public record FillBust(
         String source,
         long sequence,
         Fill fill,
-        @Added(since = Version.V6, dispensable = true) long madeNs) implements Amendment.OfFill {
+        @Added(since = Version.V6) long madeNs) implements Amendment.OfFill {
     public FillBust {
         fill.requireOther(source, sequence);
     }

@@ -11,7 +11,7 @@ public record FillCorrection(
         Fill fill,
         @StoredAs("quantity") Quantity exactQuantity,
         long price,
-        @Added(since = Version.V6, dispensable = true) long madeNs)
+        @Added(since = Version.V6) long madeNs)
         implements Amendment.OfFill {
     public FillCorrection {
         fill.requireOther(source, sequence);

@@ -29,7 +29,7 @@ public record Instrument(
         String feed,
         @Nullable Multiplier deliverable,
         @Added @Nullable RiskTerms ownRisk,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        @Added(since = Version.V6) long statedAtNs)
         implements Input.ForEveryShard, Stated<Instrument> {
     public static final long ALWAYS_LIQUID = Long.MAX_VALUE;
     public static final String BASE_CURRENCY = "USD";

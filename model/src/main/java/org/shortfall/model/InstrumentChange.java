@@ -25,7 +25,7 @@ public record InstrumentChange(
         @Nullable String feed,
         @Nullable Multiplier deliverable,
         @Added @Nullable RiskTerms ownRisk,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        @Added(since = Version.V6) long statedAtNs)
         implements Input.ForEveryShard, Stated<InstrumentChange> {
     private static final long OPTION_MULTIPLIER = 100;
 

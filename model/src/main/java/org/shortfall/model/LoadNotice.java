@@ -10,8 +10,7 @@ public record LoadNotice(
         String account,
         long startedNs,
         boolean ended,
-        @Added(since = Version.V6, dispensable = true) boolean endsOpening)
-        implements Input.ForAccount {
+        @Added(since = Version.V6) boolean endsOpening) implements Input.ForAccount {
     public LoadNotice {
         Limits.name("account", account);
         Limits.whole("the start of a load", startedNs, 1, Long.MAX_VALUE);

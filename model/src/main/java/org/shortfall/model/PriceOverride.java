@@ -14,7 +14,7 @@ public record PriceOverride(
         String reason,
         long timeNs,
         @Added(since = Version.V6, dispensable = true) boolean undated,
-        @Added(since = Version.V6, dispensable = true) long goodUntilNs)
+        @Added(since = Version.V6) long goodUntilNs)
         implements Input.ForEveryShard {
     public PriceOverride {
         Limits.name("instrument", instrument);

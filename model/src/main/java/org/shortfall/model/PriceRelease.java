@@ -5,8 +5,7 @@ public record PriceRelease(
         String instrument,
         String operator,
         String reason,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
-        implements Input.ForEveryShard, Stated<PriceRelease> {
+        @Added(since = Version.V6) long statedAtNs) implements Input.ForEveryShard, Stated<PriceRelease> {
     public PriceRelease {
         Limits.name("instrument", instrument);
         Limits.name("operator", operator);

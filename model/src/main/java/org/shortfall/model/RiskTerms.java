@@ -37,8 +37,7 @@ public record RiskTerms(
         @Added(since = Version.V6) @Nullable Long expiresAtNs,
         @Added(since = Version.V6) @Nullable Long maxQuietDays,
 
-        @Added(since = Version.V6, dispensable = true) @Nullable
-        Long goodUntilNs,
+        @Added(since = Version.V6) @Nullable Long goodUntilNs,
 
         @Added(since = Version.V6) @Nullable String spanSeries,
         @Added(since = Version.V6) @Nullable String label) {

@@ -12,7 +12,7 @@ public record Scenarios(
         String instrument,
         List<Long> gains,
         @Added @Nullable Long underlyingPrice,
-        @Added(since = Version.V6, dispensable = true) long statedAtNs)
+        @Added(since = Version.V6) long statedAtNs)
         implements Input.ForEveryShard, Stated<Scenarios> {
     public static final int POINTS = 10;
 

@@ -13,9 +13,7 @@ public record SymbolChange(
         String newSymbol,
         @Added long effectiveNs,
 
-        @Added(since = Version.V6, dispensable = true) @Nullable
-        Type type)
-        implements Input.ForEveryShard {
+        @Added(since = Version.V6) @Nullable Type type) implements Input.ForEveryShard {
     public enum Type {
         /** Both names are one company's, which keeps its terms. */
         RENAME,

@@ -11,8 +11,7 @@ public record Tick(
         long price,
         long timeNs,
         @Added boolean undated,
-        @Added(since = Version.V6, dispensable = true) long goodUntilNs)
-        implements Input.ForEveryShard {
+        @Added(since = Version.V6) long goodUntilNs) implements Input.ForEveryShard {
     public Tick {
         Limits.name("instrument", instrument);
         Limits.price("price", price);

@@ -21,8 +21,8 @@ public enum Version {
     /** The latest that this build has. */
     public static final Version CURRENT = V7;
 
-    /** That of the release from which a running cluster can be upgraded node by node. */
-    public static final Version PREVIOUS = V6;
+    /** That of the oldest release from which a running cluster can be upgraded node by node. Any older peer is turned away. */
+    public static final Version OLDEST_PEER = V5;
 
     private final int number;
 
@@ -37,6 +37,11 @@ public enum Version {
 
     public int number() {
         return number;
+    }
+
+    /** Empty if no peer can have an earlier one. */
+    public Optional<Version> previousAmongPeers() {
+        return OLDEST_PEER.has(this) ? Optional.empty() : numbered(number - 1L);
     }
 
     /** Whether what {@code other} brought in applies under this version. */

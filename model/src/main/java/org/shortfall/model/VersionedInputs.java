@@ -23,7 +23,13 @@ public final class VersionedInputs {
 
     /** The same input without the {@linkplain Added#dispensable dispensable} components that this version lacks. */
     public static Input asIn(Version version, Input input) {
-        return (Input) stripped(version, (Record) input);
+        // A negative time is the product's own mark on an undated input, and not one that the sender stated.
+        Input unmarked = input instanceof Stated<?> row
+                        && row.statedAtNs() < 0
+                        && !version.has(RuleChange.LATEST_STATEMENT_STANDS)
+                ? row.statedAt(Stated.UNDATED)
+                : input;
+        return (Input) stripped(version, (Record) unmarked);
     }
 
     private static Version neededByValue(@Nullable Object value) {

@@ -10,6 +10,7 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
 import org.shortfall.replica.Replica;
@@ -40,6 +41,9 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new NumberCourier(sender, node, replica));
                 opened.keep(new LookAlikeWatch(sender, node, replica));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
+                if (node.shard() == FirmOrder.DECIDING_SHARD) {
+                    opened.keep(new UpgradeWatch(sender.client()::status, replica.versions()::onOtherShards));
+                }
                 if (!cluster.config().fixSessions().isEmpty()) {
                     opened.keep(new SessionLagWatch(sender.client(), node, replica.state()));
                 }

@@ -15,6 +15,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Clock;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Input;
 import org.shortfall.replica.Replica;
@@ -112,7 +113,8 @@ final class RunningReplica implements AutoCloseable {
                 // at half, twice as many seconds had longer waits, and starts were no quicker (journal/stalls.md).
                 Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
                 sizing.windowBytes(),
-                config.feedClockErrorNs());
+                config.feedClockErrorNs(),
+                node.shard() == FirmOrder.DECIDING_SHARD && config.shardCount() > 1);
     }
 
     Optional<String> lackOfRoom(List<Input> inputs) {

@@ -58,7 +58,7 @@ class FakeNode implements ShardService {
     volatile boolean declining;
     volatile boolean declinesOnce;
     volatile boolean holding;
-    volatile boolean runsPreviousRelease;
+    volatile Version readsUpTo = Version.CURRENT;
 
     /** A held reply is aged as it is released, like one that waited for a leader, and not as it was made. */
     volatile boolean agesOnRelease;
@@ -134,7 +134,7 @@ class FakeNode implements ShardService {
     @Override
     public void submit(
             Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
-        if (runsPreviousRelease && body instanceof Records records && records.neededVersion() == Version.CURRENT) {
+        if (body instanceof Records records && !readsUpTo.has(records.neededVersion())) {
             reply.fail(Failure.invalid("a record is malformed: Unrecognized field"));
             return;
         }

@@ -31,19 +31,23 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Stated;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.Version;
 
 @Tag("network")
 class SubmitTest extends WithCluster {
     /** An upgraded node's gateways add such fields by themselves, and send them to the nodes of every shard. */
     @Test
-    void aNodeOfThePreviousReleaseIsSentAnInputWithoutItsDispensableFields() {
-        cluster.node("a1").runsPreviousRelease = true;
+    void aNodeOfAnEarlierReleaseIsSentAnInputWithoutItsDispensableFields() {
+        cluster.node("a1").readsUpTo = Version.OLDEST_PEER;
         ShortfallClient client = cluster.pinned();
 
-        assertThat(client.submit(Instrument.stock("X", 1).statedAt(1)).join().outcome())
+        assertThat(client.submit(Instrument.stock("X", 1).statedAt(Stated.UNDATED_ROW))
+                        .join()
+                        .outcome())
                 .isEqualTo(Outcome.SAVED);
-        assertThat(client.submit(Account.complete(first, Method.RULES, BigDecimal.TEN))
+        assertThat(client.submit(new Account(first, Method.RULES, BigDecimal.TEN).statedAt(Stated.UNDATED_ROW))
                         .join()
                         .outcome())
                 .isEqualTo(Outcome.SAVED);

@@ -9,7 +9,6 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.Failure;
-import org.shortfall.replica.peers.MemberVersions;
 
 /** During a rolling upgrade, keeps out of the journal what a replica of the previous release could not read. */
 public final class VersionGate {
@@ -20,7 +19,7 @@ public final class VersionGate {
      * to activate another, so its inputs keep their fields and wait.
      */
     public static Body fitted(Body body, Version active) {
-        if (active == Version.CURRENT || !active.has(MemberVersions.LEAST) || !(body instanceof Records records)) {
+        if (active == Version.CURRENT || !active.has(Version.OLDEST_PEER) || !(body instanceof Records records)) {
             return body;
         }
         return records.asIn(active);
@@ -42,9 +41,9 @@ public final class VersionGate {
             case Postings postings -> neededBy(postings);
             default -> active;
         };
-        return active.has(needed) || MemberVersions.LEAST.has(needed)
+        return active.has(needed) || Version.OLDEST_PEER.has(needed)
                 ? null
                 : Failure.unavailable("this input needs version " + needed.number()
-                        + " of the rules, which takes effect once all three nodes of the shard have it");
+                        + " of the rules, which takes effect once every node has it");
     }
 }

@@ -10,9 +10,6 @@ import org.shortfall.protocol.ByteWriter;
 
 /** The latest version that all three members have, by their own word. A leader activates it. */
 public final class MemberVersions {
-    /** Every build that speaks this release's link protocol has it, and any other is turned away. */
-    public static final Version LEAST = Version.V5;
-
     /**
      * An upgrade from release 0.4.0 or earlier replaces all nodes together. If a leader took a silent member for release 0.5.0 then, it
      * would activate version 5 first, and the ledger would take the shard for one that 0.5.0 had run.
@@ -23,6 +20,7 @@ public final class MemberVersions {
     private final BitSet reported = new BitSet();
     private final Version own;
     private volatile Version shared;
+    private volatile Version ofOtherShards;
 
     /** @param least what a member is known to have before it has spoken */
     public MemberVersions(int self, Version own, Version least) {
@@ -31,11 +29,33 @@ public final class MemberVersions {
         numbers[self] = own.number();
         reported.set(self);
         shared = least;
+        ofOtherShards = own;
     }
 
     /** Safe on any thread. */
     public Version shared() {
         return shared;
+    }
+
+    /**
+     * The version that a leader activates. A shard can't take firm-wide inputs that were decided under later rules than its
+     * own, so the deciding shard goes last. A new one has no earlier rules to keep.
+     */
+    public Version due(boolean isShardNew) {
+        Version others = ofOtherShards;
+        return isShardNew || others.has(shared) ? shared : others;
+    }
+
+    /** Call this before any report, if this shard decides firm-wide inputs for others. */
+    public void awaitOtherShards() {
+        ofOtherShards = shared;
+    }
+
+    /** Every other shard has activated this version. Safe on any one thread. */
+    public void onOtherShards(Version active) {
+        if (active.has(ofOtherShards)) {
+            ofOtherShards = active;
+        }
     }
 
     public boolean haveAllReported() {

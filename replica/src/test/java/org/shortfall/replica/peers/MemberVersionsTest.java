@@ -28,6 +28,18 @@ class MemberVersionsTest {
         assertThat(upgraded.shared()).isEqualTo(Version.V2);
     }
 
+    @Test
+    void theDecidingShardTakesAVersionAfterAllOthersUnlessItIsNew() {
+        upgraded.awaitOtherShards();
+        upgraded.onReport(1, reportOf(Version.V2));
+        upgraded.onReport(2, reportOf(Version.V2));
+        assertThat(upgraded.due(false)).isEqualTo(Version.V1);
+        assertThat(upgraded.due(true)).isEqualTo(Version.V2);
+
+        upgraded.onOtherShards(Version.V3);
+        assertThat(upgraded.due(false)).isEqualTo(Version.V2);
+    }
+
     private static byte[] reportOf(Version version) {
         return new MemberVersions(0, version, Version.V1).report();
     }

@@ -17,11 +17,13 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.IncludedAction;
 
 /** Gathers what the other shards must get of one batch of records: its firm-wide inputs that hold here. */
@@ -193,13 +195,17 @@ public final class Acceptance {
     /** Returns the batch that every shard must have before the inputs are acknowledged, or 0. */
     public long finish() {
         state.propagation.accept(
-                shard,
-                state.recoveries.leastBatch(),
-                state.calendar.bodyNs(),
-                state.versions.active(),
-                inputs,
-                included);
+                shard, state.recoveries.leastBatch(), state.calendar.bodyNs(), meaning(), inputs, included);
         return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.propagation.accepted() : 0;
+    }
+
+    /** The deciding shard is upgraded last, and must meanwhile take the others' revocations, which mean the same in every version. */
+    private Version meaning() {
+        return shard != FirmOrder.DECIDING_SHARD
+                        && state.versions.has(RuleChange.REVOCATIONS_REACH_OLDER_SHARDS)
+                        && inputs.stream().allMatch(RevokeToken.class::isInstance)
+                ? Version.OLDEST_PEER
+                : state.versions.active();
     }
 
     private void addSplitsInEffect() {
