@@ -212,6 +212,9 @@ class ClusterTest(unittest.TestCase):
             client.submit("fills", [good, {**good, "sequence": 2, "price": "ten"}])
         with self.assertRaisesRegex(ValueError, "row 1 has no time"):
             client.submit("fills", [{**good, "time": None}])
+        for kind in ("marks", "exercises", "assignments"):
+            with self.assertRaisesRegex(ValueError, "row 1 has no time"):
+                client.submit(kind, [{"instrument": "PINE", "price": 1}])
         with self.assertRaisesRegex(ValueError, "no time zone"):
             client.submit("fills", [{**good, "time": datetime.now()}])
         self.assertEqual(known(client.read("CAREFUL")).requirement, 0)

@@ -50,7 +50,7 @@ class Client:
     def submit(self, kind: str, rows: Iterable[Row]) -> list[Ack]:
         """Saves rows with the columns of that kind of CSV file, and returns once they are durable at two sites."""
         batch = [dict(row) for row in rows]
-        if kind in ("fills", "cash"):
+        if kind in ("fills", "cash", "marks", "exercises", "assignments"):
             for number, row in enumerate(batch, 1):
                 if not row.get("time"):
                     raise ValueError(f"row {number} has no time, which a node needs to recognize it when it is resent")

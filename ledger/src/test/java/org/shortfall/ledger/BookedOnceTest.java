@@ -146,7 +146,8 @@ class BookedOnceTest {
 
     @Test
     void onlyTheFirstRowInACurrencyOpensItsBalance() {
-        desk.rig.apply(wire(1, "EUR", 0), wire(2, "GBP", 0), wire(1, "EUR", 0), wire(3, "EUR", 199 * HOUR));
+        CashMovement opening = new CashMovement("bank", 1, "A", BigDecimal.TEN, "EUR", 0, CashMovement.Purpose.OPENING);
+        desk.rig.apply(opening, wire(2, "GBP", 0), opening, wire(3, "EUR", 199 * HOUR));
         desk.restart();
         assertThat(causes()).isEmpty();
 

@@ -20,6 +20,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails;
@@ -143,6 +144,25 @@ class LateChargesAndBustsTest {
         assertThat(desk.rig.margin("A").reasons())
                 .extracting(reason -> reason.cause().label())
                 .containsExactly("charge_after_statement");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, -500, false", "0, -500, -500, true", "1, -500, -1000, false"})
+    void anOrdersTotalMayBeInAnyStatementOfItsTradeDate(int day, long change, long equity, boolean flagged) {
+        Desk desk = deskWithTrades();
+        desk.clock(day * 86_400L + 80_000);
+        reconcile(desk, 75_600, true, change);
+
+        sendTotal(desk, day, day * 86_400L + 80_000);
+
+        assertThat(desk.equity("A")).isEqualByComparingTo(BigDecimal.valueOf(equity));
+        assertThat(desk.rig.margin("A").incomplete()).isEqualTo(flagged);
+    }
+
+    private static void sendTotal(Desk desk, int day, long second) {
+        Execution total = OrderSummary.ofTotal(id("total").onDay(day), "O", second * Desk.SECOND);
+        List<Charge> charges = List.of(new Charge("commission", "USD", BigDecimal.valueOf(500)));
+        desk.rig.apply(total, new ReportDetails(total.id(), true, charges, false, null, "O", true));
     }
 
     private static Desk deskWithTrades() {

@@ -151,7 +151,9 @@ class LatestTermsTest {
 
         assertThat(desk.refusal(row("Y long_rate=0.25 stated_at=" + 2 * 86_400)))
                 .startsWith(SUPERSEDED);
-        save("Y long_rate=0.25 stated_at=" + 3 * 86_400);
+        assertThat(desk.refusal(row("Y long_rate=0.25 stated_at=" + 3 * 86_400)))
+                .startsWith(SUPERSEDED);
+        save("Y short_rate=0.6 stated_at=" + 3 * 86_400, "Y long_rate=0.25 stated_at=" + (3 * 86_400 + 500));
     }
 
     @Test

@@ -46,6 +46,13 @@ class QuietPricesTest {
     }
 
     @Test
+    void aPriceThatIsDatedZeroIsQuiet() {
+        nameAt(0);
+
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
+    }
+
+    @Test
     void anImageWithATickOfAMonthAgoIsDoubtedAtOnce() {
         name(30);
         assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
@@ -138,10 +145,12 @@ class QuietPricesTest {
     }
 
     private void name(long tickedDaysAgo) {
+        nameAt((market.nowS - tickedDaysAgo * 86_400) * SECOND);
+    }
+
+    private void nameAt(long tickedNs) {
         long nowNs = market.nowS * SECOND;
-        Marks marks = new Marks.Builder(1)
-                .add(0, price("100"), nowNs - tickedDaysAgo * 86_400 * SECOND)
-                .build();
+        Marks marks = new Marks.Builder(1).add(0, price("100"), tickedNs).build();
         market.desk.rig.apply(
                 new Epoch(nowNs, 0, 0, Epoch.KEEP_DATES, marks, List.of(), List.of(new Mentions("main", List.of(0)))));
     }

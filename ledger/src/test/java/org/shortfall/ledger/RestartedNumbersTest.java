@@ -135,7 +135,7 @@ class RestartedNumbersTest {
 
     @Test
     void aResentRequestOrAForeignOpeningBalanceIsACopyThoughItHasNoTime() {
-        CashMovement opening = new CashMovement("bank", 1, "A", BigDecimal.TEN, "EUR");
+        CashMovement opening = new CashMovement("bank", 1, "A", BigDecimal.TEN, "EUR", 0, CashMovement.Purpose.OPENING);
         Records wires = new Records(
                 77,
                 List.of(
@@ -172,7 +172,7 @@ class RestartedNumbersTest {
         "16, 0, 33, , DOUBTED",
         "9, , 40, 24, DOUBTED",
         "20, 24, 40, 24, DUPLICATE",
-        "40, -1, 9, , DUPLICATE",
+        "40, -1, 9, , DOUBTED",
         "9, -1, 40, , DOUBTED",
         "9, -1, 10, -1, DOUBTED",
         "16, 0, 23, , DUPLICATE"

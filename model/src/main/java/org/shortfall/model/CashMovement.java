@@ -32,7 +32,10 @@ public record CashMovement(
         INTEREST,
         FEE,
         /** All or part of it pays a dividend or a coupon. It is refused, because a {@link Dividend} books that money. */
-        DIVIDEND
+        DIVIDEND,
+        /** The opening balance in a foreign currency. It has no time, so only this tells its copy from a new movement. */
+        @Added(since = Version.V7)
+        OPENING
     }
 
     public CashMovement {

@@ -5,11 +5,14 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Times;
+import org.shortfall.model.rows.Layout;
+import org.shortfall.model.rows.RowKind;
 
 /**
  * When a row's trade, cash or price is from. That goes by what its cells hold, whatever their columns are called.
@@ -30,9 +33,25 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
 
     private static final int LONGEST_WEEKEND_DAYS = 4;
 
+    private static final Set<Layout> AMENDMENTS =
+            Set.of(RowKind.BUSTS, RowKind.CORRECTIONS, RowKind.EXECUTION_BUSTS, RowKind.EXECUTION_CORRECTIONS);
+
     static RowTime of(Row row) {
         Written date = dateIn(row, DATE);
-        Written tradeDate = dateIn(row, "trade_date");
+        if (AMENDMENTS.contains(row.header().layout())) {
+            return ofAmendment(row, date);
+        }
+        return on(row, date, dateIn(row, "trade_date"));
+    }
+
+    /** A bust's or correction's trade date is its trade's, so it dates no time of day. */
+    private static RowTime ofAmendment(Row row, @Nullable Written date) {
+        return date == null && row.has("trade_date") && row.has("time") && Dates.isTimeAlone(row.cell("time"))
+                ? new RowTime(row, null, false)
+                : on(row, date, null);
+    }
+
+    private static RowTime on(Row row, @Nullable Written date, @Nullable Written tradeDate) {
         Written given = date != null ? date : tradeDate;
         if (!row.has("time")) {
             boolean tradeDateSaysMore =

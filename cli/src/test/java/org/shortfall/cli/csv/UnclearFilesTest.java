@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
@@ -630,6 +631,23 @@ class UnclearFilesTest {
                         columns + ",Currency~A,SAP,100,50,5000,EUR~A,UST,1000,99-16,995,USD~A,AZN,2,7250,145,GBX",
                         UnclearFilesTest::figure))
                 .isEqualTo("100 SAP 1000 UST 2 AZN");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time      | 16:00                | 1970-01-01T00:00:00Z
+            time      | 2027-01-06T16:00:00Z | 2027-01-06T16:00:00Z
+            Date,time | 2027-01-06,16:00     | 2027-01-06T16:00:00Z
+            """)
+    void anAmendmentsTimeOfDayIsNotPutOnItsTradesDate(String columns, String cells, String made) {
+        String header = "source,trade_date,exec_id,account,side,ref_exec_id,TZ," + columns;
+        String row = "~venue,2027-01-05,B1,A,buy,E1,UTC," + cells;
+        Function<Input, String> madeAt =
+                input -> Times.toInstant(((Amendment) input).madeNs()).toString();
+
+        assertThat(read(RowKind.EXECUTION_BUSTS, header + row, madeAt)).isEqualTo(made);
+        assertThat(read(RowKind.EXECUTION_CORRECTIONS, header + ",quantity,price" + row + ",1,50", madeAt))
+                .isEqualTo(made);
     }
 
     private String read(RowKind kind, String text, Function<Input, String> describe) {

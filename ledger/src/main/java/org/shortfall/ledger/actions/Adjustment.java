@@ -2,26 +2,42 @@ package org.shortfall.ledger.actions;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Added;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Limits;
 import org.shortfall.model.PriceOverride;
 
-/** All that makes an instrument's mark and fills other than they look. */
+/**
+ * All that makes an instrument's mark and fills other than they look.
+ *
+ * @param inOverride the dividends that have gone ex since the override's time, or null if none has
+ */
 public record Adjustment(
         @Nullable SplitHistory splits,
         @Nullable PriceOverride override,
-        @Nullable Settlement settlement) {
-    public static final Adjustment NONE = new Adjustment(null, null, null);
+        @Nullable Settlement settlement,
+        @Added @Nullable List<Dividend> inOverride) {
+    public static final Adjustment NONE = new Adjustment(null, null, null, null);
 
     public Adjustment withSplits(SplitHistory history) {
-        return new Adjustment(history, override, settlement);
+        return new Adjustment(history, override, settlement, inOverride);
     }
 
     public Adjustment withOverride(@Nullable PriceOverride price) {
-        return new Adjustment(splits, price, settlement);
+        return new Adjustment(splits, price, settlement, null);
+    }
+
+    /** The same, with any override lowered by those of these dividends that are later. */
+    public Adjustment exDividends(List<Dividend> paid) {
+        List<Dividend> since = paid.stream()
+                .filter(dividend -> override != null && dividend.exTimeNs() > override.timeNs())
+                .toList();
+        return new Adjustment(splits, override, settlement, since.isEmpty() ? null : since);
     }
 
     public Adjustment settledAt(Settlement expiry) {
-        return new Adjustment(splits, null, expiry);
+        return new Adjustment(splits, null, expiry, null);
     }
 
     /** Oldest first. */
@@ -44,9 +60,20 @@ public record Adjustment(
         if (settlement != null) {
             return settlement.price();
         } else if (override != null) {
-            return splits == null ? override.price() : splits.inPresentShares(override.price(), override.timeNs());
+            long price = inPresentShares(override.price(), override.timeNs());
+            return inOverride == null ? price : Math.clamp(price - inPresentShares(inOverride), 0, Limits.MAX_PRICE);
         }
         return splits == null ? latestTick : splits.price(splits.presentEra());
+    }
+
+    private long inPresentShares(List<Dividend> dividends) {
+        return dividends.stream()
+                .mapToLong(each -> inPresentShares(each.amount(), each.exTimeNs()))
+                .sum();
+    }
+
+    private long inPresentShares(long price, long timeNs) {
+        return splits == null ? price : splits.inPresentShares(price, timeNs);
     }
 
     public List<Payout> payouts() {

@@ -147,8 +147,8 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
     }
 
     /**
-     * Terms carry no date, so a file from before a split is known by its figures: a strike, multiplier, deliverable or liquid
-     * quantity that a split has replaced. The opening price of an instrument that has split counts no more.
+     * Terms need not have a date, so a file from before a split is known by its figures: a price, strike, multiplier, deliverable
+     * or liquid quantity that a split has replaced.
      */
     public Instrument inPresentShares(Instrument given, Instrument present, Version version) {
         Instrument sized =
@@ -159,13 +159,29 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
                 ? given
                 : restated(given, conversion -> conversion.before().liquidQuantity() == given.liquidQuantity());
         return given.resized(
-                present.price(),
+                version.has(RuleChange.VALUES_KEEP_THEIR_TIMES) && !isReplacedPrice(given, present)
+                        ? given.price()
+                        : present.price(),
                 version.has(RuleChange.RELOAD_KEEPS_MULTIPLIER)
                         ? inPresentShares(given.exactMultiplier(), present)
                         : sized.exactMultiplier(),
                 sized.strike(),
                 liquid.liquidQuantity(),
                 deliverable(given, present));
+    }
+
+    /** Once the new shares have had a price of their own, they may truly come to the old shares' last. */
+    private boolean isReplacedPrice(Instrument given, Instrument present) {
+        return restated(given, conversion -> conversion.before().price() == given.price())
+                        .price()
+                == present.price();
+    }
+
+    /** The present shares have a new opening price, which any tick replaces. */
+    public SplitHistory withOpeningPrice(Quote price) {
+        List<Quote> after = new ArrayList<>(quotes);
+        after.set(presentEra(), price);
+        return new SplitHistory(conversions, after);
     }
 
     /** A multiplier that an adjustment, or a split under version 1, has replaced stands for the present one. */

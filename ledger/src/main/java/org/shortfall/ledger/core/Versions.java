@@ -27,11 +27,19 @@ public final class Versions implements Section {
         }
     }
 
+    /**
+     * An activation that is under way.
+     *
+     * @param lastInputNs the time of the journal's last input before it, which in a recovery is that of the backup
+     */
+    public record Step(Version target, long lastInputNs) {}
+
     private final TagCounter progress;
     private final Effects effects;
     private final List<Migration> migrations = new ArrayList<>();
     private volatile Version active = Version.V1;
     private volatile @Nullable Upgrade upgrade;
+    private Step step = new Step(Version.V1, 0);
 
     public Versions(TagCounter progress, Effects effects) {
         this.progress = progress;
@@ -59,6 +67,11 @@ public final class Versions implements Section {
         return Optional.ofNullable(upgrade);
     }
 
+    /** Only for the steps of {@link #onActivation}, while each version on the way to the target is active in turn. */
+    public Step step() {
+        return step;
+    }
+
     public long position() {
         return progress.position();
     }
@@ -77,6 +90,7 @@ public final class Versions implements Section {
         if (before.has(version)) {
             return;
         }
+        step = new Step(version, progress.timeNs());
         progress.dateByEntries();
         if (progress.position() > 0) {
             progress.nextInput();

@@ -142,6 +142,7 @@ public enum Wording {
             "it was settled before its split came, perhaps at the new shares' price: reconcile those who held it, then confirm it"),
     TERMS_BEFORE_SPLIT(
             "its terms were loaded after the split's time, and may be converted twice: check them, then confirm it"),
+    TERMS_BEFORE_ACTION("its terms were changed shortly before the action of %s, and may be the new ones already"),
     SPLIT_ACROSS_UPGRADE(
             "its new terms, or an exercise on them, may have come before the upgrade: check both, then confirm it"),
     DECIDED_BEFORE_ACTION(

@@ -16,9 +16,11 @@ public record StatedTime(long timeNs, List<Long> given, Rule rule) {
         NOT_COMPARED,
         /** See {@link LooseTimes}. */
         LOOSE,
-        /** The repeat must state its original's time or date. */
+        /** Version 6: as {@link #SAME}, but any time up to its arrival agreed with an original that had none. */
         EXACT,
-        /** Cash with no time in a foreign currency. It is a copy only of the row that opened that balance, which has no time either. */
+        /** The repeat must state its original's time or date. */
+        SAME,
+        /** An opening balance in a foreign currency. It is a copy only of the row that opened that balance, which has no time either. */
         OPENING_BALANCE
     }
 
@@ -59,7 +61,8 @@ public record StatedTime(long timeNs, List<Long> given, Rule rule) {
             return false;
         } else if (timeNs == Original.NO_TIME) {
             return true;
-        } else if (timeNs == originalNs || (timeNs < originalNs && originalNs <= givenBeforeUpgradeNs())) {
+        } else if (timeNs == originalNs
+                || (rule != Rule.SAME && timeNs < originalNs && originalNs <= givenBeforeUpgradeNs())) {
             return false;
         }
         Span own = spanOf(timeNs);
@@ -74,7 +77,7 @@ public record StatedTime(long timeNs, List<Long> given, Rule rule) {
             return true;
         } else if (original.equals(Span.ANY)) {
             // The original had happened by the time that it was given.
-            return originalNs != Original.NO_TIME && own.fromNs > originalNs;
+            return rule == Rule.SAME || (originalNs != Original.NO_TIME && own.fromNs > originalNs);
         } else if (!own.isInstant() && !original.isInstant()) {
             return own.gapNs(original) >= 0;
         } else if (mayBeForgotten() && timeNs % QUARTER_HOUR_NS == 0) {

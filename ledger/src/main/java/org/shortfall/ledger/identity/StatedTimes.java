@@ -52,7 +52,7 @@ public final class StatedTimes {
 
     public StatedTime of(int account, long timeNs) {
         if (areExact()) {
-            return new StatedTime(timeNs, givenTo(account), StatedTime.Rule.EXACT);
+            return new StatedTime(timeNs, givenTo(account), exactRule());
         }
         return timeNs == 0 || !rules.test(RuleChange.REPEATS_KEEP_THEIR_TIME)
                 ? StatedTime.NONE
@@ -63,9 +63,9 @@ public final class StatedTimes {
         if (cash.timeNs() != 0 || !areExact()) {
             return of(account, cash.timeNs());
         }
-        boolean isForeign = !cash.currency().equals(Instrument.BASE_CURRENCY);
-        return new StatedTime(
-                Original.NO_TIME, List.of(), isForeign ? StatedTime.Rule.OPENING_BALANCE : StatedTime.Rule.EXACT);
+        boolean isOpening = !cash.currency().equals(Instrument.BASE_CURRENCY)
+                && (cash.purpose() == CashMovement.Purpose.OPENING || !rules.test(RuleChange.REPEATS_STATE_THE_SAME));
+        return new StatedTime(Original.NO_TIME, List.of(), isOpening ? StatedTime.Rule.OPENING_BALANCE : exactRule());
     }
 
     public StatedTime of(int account, Delivery delivery) {
@@ -83,6 +83,10 @@ public final class StatedTimes {
         }
         noteGiven(account, nowNs, 0);
         return nowNs;
+    }
+
+    private StatedTime.Rule exactRule() {
+        return rules.test(RuleChange.REPEATS_STATE_THE_SAME) ? StatedTime.Rule.SAME : StatedTime.Rule.EXACT;
     }
 
     private boolean areExact() {

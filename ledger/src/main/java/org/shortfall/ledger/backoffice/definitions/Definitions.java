@@ -22,6 +22,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Validator;
 import org.shortfall.model.Version;
 
@@ -34,6 +35,8 @@ public final class Definitions {
     private final Consumer<Need> met;
     private final Contradictions contradictions;
     private final UnstatedSettlements settlements;
+    private final Restatements restatements;
+    private final ContractTimes contracts;
 
     /** {@code met} hears of each definition that something in suspense may be waiting for. */
     public Definitions(Sections state, Consumer<Need> met) {
@@ -44,6 +47,8 @@ public final class Definitions {
         this.met = met;
         contradictions = new Contradictions(state);
         settlements = new UnstatedSettlements(state);
+        restatements = new Restatements(state);
+        contracts = new ContractTimes(state);
         state.versions.onActivation(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT, settlements::doubtStored);
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
         state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
@@ -99,20 +104,22 @@ public final class Definitions {
     }
 
     /** It builds on any terms that still wait in suspense, as those are the latest. */
-    public Verdict change(InstrumentChange sent) {
+    public Verdict change(InstrumentChange dated) {
+        InstrumentChange sent = dated.statedAt(Stated.UNDATED);
         if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
             return Verdict.DUPLICATE;
         }
         Input waiting = suspense.like(sent);
-        InstrumentChange change = waiting instanceof InstrumentChange earlier ? earlier.then(sent) : sent;
+        InstrumentChange change =
+                waiting instanceof InstrumentChange earlier ? restatements.joined(earlier, sent) : sent;
         Instrument old = waiting instanceof Instrument terms ? terms : instruments.defined(sent.instrument());
-        Instrument terms = change.applyTo(old, instruments::defined);
+        Instrument terms = restatements.applied(change, old);
         if (sent.kind() != null) {
             contradictions.checkNoFormerSymbol(sent.instrument(), terms);
         }
         String underlying = terms.underlying();
         if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
-            return instrument(terms, sent.kind() != null && sent.price() != null);
+            return instrument(terms, sent.kind() != null && sent.price() != null, dated.statedAtNs());
         }
         // A new option takes some terms from its underlying, so the row itself must wait for that.
         names.intern(sent.instrument());
@@ -122,6 +129,9 @@ public final class Definitions {
         }
         admitFeed(terms.feed());
 
+        if (sent.strike() != null) {
+            contracts.defining(names.id(sent.instrument()), dated.statedAtNs());
+        }
         suspense.supersede(change);
         suspense.add(state.progress.position(), change, Need.instrument(names.intern(underlying)));
         return Verdict.SAVED;
@@ -137,10 +147,10 @@ public final class Definitions {
     }
 
     public Verdict instrument(Instrument sent) {
-        return instrument(sent, true);
+        return instrument(sent.statedAt(Stated.UNDATED), true, sent.statedAtNs());
     }
 
-    private Verdict instrument(Instrument sent, boolean isWhole) {
+    private Verdict instrument(Instrument sent, boolean isWhole, long statedNs) {
         if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
             return Verdict.DUPLICATE;
         }
@@ -167,7 +177,10 @@ public final class Definitions {
             return Verdict.DUPLICATE;
         }
         suspense.supersede(given);
-        place(state.progress.position(), given);
+        if (old == null && isWhole && given.kind().isOption()) {
+            contracts.defining(id, statedNs);
+        }
+        place(state.progress.position(), given, statedNs);
         return Verdict.SAVED;
     }
 
@@ -177,6 +190,10 @@ public final class Definitions {
     }
 
     public void place(long position, Instrument given) {
+        place(position, given, Stated.UNDATED);
+    }
+
+    private void place(long position, Instrument given, long statedNs) {
         Need need = need(given);
         if (need == null) {
             String riskClass = given.risk().riskClass();
@@ -190,6 +207,11 @@ public final class Definitions {
             Instrument before = old == null ? null : instruments.given(id);
             instruments.define(id, state.adjustments.inPresentShares(id, given, state.versions.active()));
             state.arrivals.stated(id, before);
+            if (before == null) {
+                contracts.defined(id, given);
+            } else {
+                contracts.changed(id, before, statedNs);
+            }
             if (old == null || old.openingPrice() != instruments.get(id).openingPrice()) {
                 state.prices.opened(id, markBefore);
             }
@@ -223,13 +245,14 @@ public final class Definitions {
             Validator.scenarios(scenarios.instrument(), old.terms().kind());
         }
         if (old != null && vectors.isRepeat(id, sent)) {
+            state.repricing.supplied.restated(id, sent.statedAtNs());
             return Verdict.DUPLICATE;
         }
         if (state.versions.has(RuleChange.CONSISTENT_TERMS) && !state.propagation.isTaking()) {
             Validator.statesItsPrice(scenarios);
         }
         suspense.supersede(scenarios);
-        place(state.progress.position(), scenarios);
+        place(state.progress.position(), scenarios.statedAt(contracts.timeOfVector(sent)));
         return Verdict.SAVED;
     }
 
@@ -240,7 +263,7 @@ public final class Definitions {
             suspense.add(position, scenarios, Need.instrument(id));
         } else {
             instruments.setScenarios(id, old, scenarios.gains());
-            state.repricing.supplied(id, scenarios.underlyingPrice());
+            state.repricing.supplied(id, scenarios.underlyingPrice(), scenarios.statedAtNs());
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
@@ -16,13 +17,15 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Scenarios;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.Records;
 
 /**
  * Lets the latest statement of each term, vector and override stand, in whatever order the inputs arrive. Only the shard that
- * decides on an input compares times. The other shards get what it has applied, with no time.
+ * decides on an input compares times. The other shards get what it has applied, with the time that places it against their
+ * corporate actions.
  */
 public final class LatestTerms {
     /** What was applied, which lacks any superseded columns of the input that was sent. */
@@ -41,10 +44,15 @@ public final class LatestTerms {
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, this::dateStoredTerms);
     }
 
-    /** Earlier versions kept no times, so all that is known of a stored value is that it stood at the upgrade. */
+    /** Earlier versions kept no times, so all that is known of a stored value is that it stood at their last input. */
     private void dateStoredTerms() {
-        long upgradeNs = Math.max(1, state.postings.presentNs());
-        Set<TermColumn> all = EnumSet.allOf(TermColumn.class);
+        Versions.Step step = state.versions.step();
+        long upgradeNs = Math.max(
+                1,
+                step.target().has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE)
+                        ? step.lastInputNs()
+                        : state.postings.presentNs());
+        Set<TermColumn> all = EnumSet.range(TermColumn.METHOD, TermColumn.SCHEDULE);
         state.instruments.forEachListed(id -> {
             if (!state.names.instruments().isForgotten(id)) {
                 ofInstruments.set(id, all, upgradeNs);
@@ -104,9 +112,16 @@ public final class LatestTerms {
     private Taken take(Input plain, long statedNs, long stamp, Function<Input, Verdict> apply) {
         Restatement row = restatements.of(plain, isDated(statedNs));
         RowsAcrossSplits.Withheld withheld =
-                statedNs > 0 ? new RowsAcrossSplits(state, statedNs).of(plain, restatements.idOf(plain), row) : null;
+                new RowsAcrossSplits(state, statedNs).of(plain, restatements.idOf(plain), row);
         if (withheld == null) {
             return takeLatest(plain, row, statedNs, stamp, apply);
+        } else if (statedNs == Stated.WHEN_SENT && withheld.columns().contains(TermColumn.LIQUID_QUANTITY)) {
+            // It may be an old edit that is sent again for a recovered shard, so it is converted, and its sender is
+            // told.
+            Taken edit = takeLatest(plain, row, statedNs, stamp, apply);
+            return edit.verdict().holds()
+                    ? new Taken(edit.input(), new Verdict(Outcome.SAVED, SAVED_IN_PART + withheld.reason()))
+                    : edit;
         } else if (withheld.columns().isEmpty()) {
             return new Taken(plain, Verdict.refused(withheld.reason()));
         }
@@ -142,7 +157,13 @@ public final class LatestTerms {
                     .formatted(row.name(), TermColumn.labels(tied), Times.toInstant(timeNs)));
         }
         Set<TermColumn> later = TermColumn.where(row.changed(), column -> heldNs.applyAsLong(column) > timeNs);
-        Set<TermColumn> renewed = TermColumn.where(row.stated(), column -> heldNs.applyAsLong(column) < timeNs);
+        Set<TermColumn> renewed =
+                TermColumn.where(row.stated(), column -> isRenewed(heldNs.applyAsLong(column), timeNs, isDated));
+        if (keepsTimes() && later.contains(TermColumn.PRICE)) {
+            // The row vouches for its own price, and not for the one that stands.
+            later.addAll(TermColumn.where(row.changed(), TermColumn.GOOD_UNTIL::equals));
+            renewed.remove(TermColumn.GOOD_UNTIL);
+        }
         // The other columns of a row that has an outdated kind describe another thing.
         if (later.contains(TermColumn.KIND)
                 || (!later.isEmpty() && row.changed().contains(TermColumn.KIND))) {
@@ -153,15 +174,49 @@ public final class LatestTerms {
             return new Taken(plain, superseded);
         }
         Input rest = row.without().apply(later);
-        Verdict verdict = apply.apply(rest);
+        Verdict verdict = apply.apply(withTime(rest, statedNs, id));
         if (verdict.holds()) {
+            if (new EarlyTerms(state).mayHoldBack(row.changed())) {
+                // A shard where the split has come already would convert the early figures again.
+                Restatement heldBack = restatements.of(rest, true);
+                renewed.removeAll(heldBack.changed());
+                rest = heldBack.without().apply(heldBack.changed());
+            }
             renew(row, restatements.idOf(plain), renewed, timeNs, isDated);
         }
         return new Taken(
-                rest,
+                withTime(rest, statedNs, id),
                 later.isEmpty() || !verdict.holds()
                         ? verdict
                         : new Verdict(Outcome.SAVED, SAVED_IN_PART + describe(row, later, heldNs)));
+    }
+
+    /** Gives the input back the time that every shard needs. An undated repeat of an override is as old as the one that stands. */
+    private Input withTime(Input plain, long statedNs, int id) {
+        return switch (plain) {
+            case Instrument terms when keepsTimes() -> terms.statedAt(statedNs);
+            case InstrumentChange change when keepsTimes() -> change.statedAt(statedNs);
+            case Scenarios vector when keepsTimes() -> vector.statedAt(statedNs);
+            case PriceOverride repeat
+            when keepsTimes()
+                    && !isDated(statedNs)
+                    && state.adjustments.of(id).override() instanceof PriceOverride standing
+                    && restatements.idOf(repeat.given(repeat.instrument(), standing.timeNs())) == id ->
+                repeat.given(repeat.instrument(), standing.timeNs());
+            default -> plain;
+        };
+    }
+
+    private boolean keepsTimes() {
+        return state.versions.has(RuleChange.VALUES_KEEP_THEIR_TIMES);
+    }
+
+    /** A repeat with no time may be any old file, so it does not make a value newer. */
+    private boolean isRenewed(long heldNs, long timeNs, boolean isDated) {
+        return heldNs < timeNs
+                && (isDated
+                        || heldNs == TermTimes.NEVER
+                        || !state.versions.has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE));
     }
 
     private static boolean isDated(long statedNs) {
@@ -192,7 +247,8 @@ public final class LatestTerms {
     }
 
     /**
-     * An undated row counts as today's, in UTC: it gives way to any that is dated today, and supersedes those of earlier days.
+     * An undated row is as new as its arrival, less what a sender's clock may lag. In a recovery it is a lost row that is sent again,
+     * and must give way to the dated changes that followed it.
      * A first override has the time of its sending, and a release of nothing must not make the next override need a time.
      */
     private long undatedNs(Input plain, Restatement row) {
@@ -200,6 +256,8 @@ public final class LatestTerms {
             return override.timeNs();
         } else if (plain instanceof PriceRelease) {
             return TermTimes.NEVER;
+        } else if (state.versions.has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE)) {
+            return row.isNew() && !state.recoveries.isOpen() ? Math.max(1, nowNs() - Stated.MOST_AHEAD_NS) : 1;
         }
         return Math.max(1, nowNs() / Times.NS_PER_DAY * Times.NS_PER_DAY - 1);
     }

@@ -21,6 +21,7 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Version;
@@ -119,7 +120,7 @@ record Restatements(Sections state) {
             return new Restatement(row.instrument(), times, true, stated, Set.of(), _ -> sent);
         }
         Version version = state.versions.active();
-        Instrument given = sent instanceof Instrument whole ? whole : row.applyTo(old, state.instruments::defined);
+        Instrument given = sent instanceof Instrument whole ? whole : applied(row, old);
         Set<TermColumn> changed = differences(
                 old.asIn(version),
                 state.adjustments.inPresentShares(
@@ -127,7 +128,9 @@ record Restatements(Sections state) {
         // A new kind resets columns that its row leaves empty.
         stated.addAll(changed);
         if (!isDated && hasTicked(id)) {
-            changed.remove(TermColumn.PRICE);
+            if (changed.remove(TermColumn.PRICE) && endsGoodUntil(row)) {
+                changed.remove(TermColumn.GOOD_UNTIL);
+            }
         }
         return new Restatement(row.instrument(), times, false, stated, changed, later -> {
             if (later.isEmpty()) {
@@ -137,8 +140,42 @@ record Restatements(Sections state) {
             return sent instanceof Instrument
                     ? rest.then(TermColumn.only(later, InstrumentChange.of(old)))
                             .applyTo(null, _ -> null)
-                    : rest;
+                    : keepsTimes() && later.contains(TermColumn.GOOD_UNTIL)
+                            ? rest.then(TermColumn.only(Set.of(TermColumn.GOOD_UNTIL), InstrumentChange.of(old)))
+                            : rest;
         });
+    }
+
+    /** The terms after a row. A new price does not inherit the {@code good_until} of the one before. */
+    Instrument applied(InstrumentChange row, @Nullable Instrument old) {
+        Instrument terms = row.applyTo(old, state.instruments::defined);
+        return old != null
+                        && old.risk().goodUntilNs() != null
+                        && endsGoodUntil(row)
+                        && state.adjustments
+                                        .inPresentShares(idOf(row), terms, state.versions.active())
+                                        .price()
+                                != old.price()
+                ? unvouched(InstrumentChange.of(terms)).applyTo(null, _ -> null)
+                : terms;
+    }
+
+    /** The same for two rows of an option that waits for its underlying. */
+    InstrumentChange joined(InstrumentChange earlier, InstrumentChange row) {
+        return (endsGoodUntil(row) && !Objects.equals(row.price(), earlier.price()) ? unvouched(earlier) : earlier)
+                .then(row);
+    }
+
+    private boolean endsGoodUntil(InstrumentChange row) {
+        return keepsTimes() && row.price() != null && row.risk().goodUntilNs() == null;
+    }
+
+    private static InstrumentChange unvouched(InstrumentChange row) {
+        return TermColumn.only(EnumSet.complementOf(EnumSet.of(TermColumn.GOOD_UNTIL)), row);
+    }
+
+    private boolean keepsTimes() {
+        return state.versions.has(RuleChange.VALUES_KEEP_THEIR_TIMES);
     }
 
     /** The opening price then changes no figure. */
@@ -168,7 +205,7 @@ record Restatements(Sections state) {
         boolean isNew = isListed ? state.instruments.get(id).scenarios().isEmpty() : waiting == null;
         boolean isSame = isListed
                 ? !isNew && state.instruments.isOption(id) && new Vectors(state).isRepeat(id, vector)
-                : vector.equals(waiting);
+                : waiting instanceof Scenarios earlier && vector.equals(earlier.statedAt(Stated.UNDATED));
         return ofOne(vector.instrument(), vector, SCENARIOS, isNew, isSame);
     }
 

@@ -55,7 +55,11 @@ public enum TermColumn {
     GOOD_UNTIL(row -> row.risk().goodUntilNs()),
     SPAN_SERIES(row -> row.risk().spanSeries()),
     LABEL(row -> row.risk().label()),
-    SCHEDULE;
+    SCHEDULE,
+    /** No column: as of when an option's first terms were stated. Every shard keeps it. */
+    DEFINITION,
+    /** No column: as of when a row last changed what an option pays. Every shard keeps it. */
+    REDEFINITION;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

@@ -21,6 +21,7 @@ import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
@@ -137,7 +138,7 @@ public final class Acceptance {
             }
             case PriceOverride override when verdict.outcome() == Outcome.DUPLICATE -> asCarried(override);
             case PriceConfirmation confirmation -> state.prices.confirmations.asCarried(confirmation);
-            case Scenarios vector -> asCarried(vector);
+            case Scenarios vector -> asCarried(vector).statedAt(startNs(vector));
             case Instrument terms when hasSplit(terms.instrument()) -> asRead(terms, terms);
             case InstrumentChange change
             when hasSplit(change.instrument()) ->
@@ -160,13 +161,19 @@ public final class Acceptance {
     private Input asRead(Input sent, Instrument stated) {
         int id = state.names.instruments().id(stated.instrument());
         Instrument present = state.instruments.given(id);
-        Instrument named = stated.named(present.instrument());
+        Instrument named = stated.named(present.instrument()).statedAt(Stated.UNDATED);
         return !named.equals(present)
                         && state.adjustments
                                 .inPresentShares(id, named, state.versions.active())
                                 .equals(present)
-                ? present.named(stated.instrument())
+                ? present.named(stated.instrument()).statedAt(stated.statedAtNs())
                 : sent;
+    }
+
+    private long startNs(Scenarios sent) {
+        return state.versions.has(RuleChange.VALUES_KEEP_THEIR_TIMES)
+                ? state.repricing.supplied.startNsOr(state.names.instruments().id(sent.instrument()), sent.statedAtNs())
+                : Stated.UNDATED;
     }
 
     private Scenarios asCarried(Scenarios sent) {

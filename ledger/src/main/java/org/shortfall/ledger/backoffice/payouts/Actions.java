@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
@@ -40,6 +41,9 @@ public final class Actions {
         instruments = state.instruments;
         adjustments = state.adjustments;
         this.effects = effects;
+        state.versions.onActivation(
+                RuleChange.OVERRIDES_GO_EX,
+                () -> adjustments.all().keySet().forEach(id -> ExMarks.lowerOverride(state, id)));
     }
 
     public Verdict expire(Expiry expiry) {
@@ -100,8 +104,12 @@ public final class Actions {
             return Verdict.refused("it is dated after a split of " + override.instrument() + " that is still to come");
         }
         Adjustment old = adjustments.of(id);
-        Adjustment next = old.withOverride(override);
+        Adjustment next = ExMarks.exDividends(state, id, old.withOverride(override));
         PriceOverride standing = old.override();
+        if (standing != null && isRestated(old, standing, override)) {
+            adjustments.set(id, next);
+            return old.mark(0) == next.mark(0) ? Verdict.DUPLICATE : Verdict.SAVED;
+        }
         // A row is dated as it is sent, so one that comes again after a split has the old shares' price.
         if (standing != null
                 && (old.mark(0) == next.mark(0)
@@ -113,6 +121,15 @@ public final class Actions {
         }
         adjustments.set(id, next);
         return Verdict.SAVED;
+    }
+
+    /** The same price of the same shares, as of a later time. No dividend before that time is in it, whenever that is sent. */
+    private boolean isRestated(Adjustment old, PriceOverride standing, PriceOverride override) {
+        SplitHistory splits = old.splits();
+        return state.versions.has(RuleChange.OVERRIDES_GO_EX)
+                && override.timeNs() > standing.timeNs()
+                && standing.equals(override.given(standing.instrument(), standing.timeNs()))
+                && (splits == null || splits.eraAt(standing.timeNs()) == splits.eraAt(override.timeNs()));
     }
 
     private int overridden(PriceOverride override) {

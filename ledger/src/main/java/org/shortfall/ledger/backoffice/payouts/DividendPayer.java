@@ -512,6 +512,13 @@ public final class DividendPayer {
         return dividend.special() || lacksType(dividend) || isLarge(new Entry(stock, dividend));
     }
 
+    /** The reason that the options give, for a dividend that {@linkplain #mayAdjustOptions may adjust them}. */
+    public Phrase whyOptionsOwe(int stock, Dividend dividend) {
+        return dividend.special() || isLarge(new Entry(stock, dividend))
+                ? Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount()))
+                : OwedTerms.UNTYPED_DIVIDEND;
+    }
+
     private boolean isLarge(Entry entry) {
         Dividend dividend = entry.dividend();
         SplitHistory splits = state.adjustments.of(entry.instrument()).splits();

@@ -111,7 +111,7 @@ public final class Dividends implements Section {
                 .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new));
     }
 
-    Stream<Dividend> near(int instrument, long exTimeNs, long withinNs) {
+    public Stream<Dividend> near(int instrument, long exTimeNs, long withinNs) {
         return byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
                 .map(Entry::dividend)
                 .filter(other -> Math.abs(other.exTimeNs() - exTimeNs) <= withinNs);

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
@@ -38,6 +39,20 @@ public record ExMarks(Sections state, Consumer<Tick> ticks) {
         markPaid.run();
         lower(entry.instrument(), List.of(entry.dividend()));
         deriveAgain(entry.instrument(), derived);
+        lowerOverride(state, entry.instrument());
+    }
+
+    static void lowerOverride(Sections state, int id) {
+        Adjustment standing = state.adjustments.of(id);
+        if (standing.override() != null && state.versions.has(RuleChange.OVERRIDES_GO_EX)) {
+            state.adjustments.set(id, exDividends(state, id, standing));
+        }
+    }
+
+    static Adjustment exDividends(Sections state, int id, Adjustment adjustment) {
+        return state.instruments.get(id).terms().kind() == Kind.STOCK && state.versions.has(RuleChange.OVERRIDES_GO_EX)
+                ? adjustment.exDividends(state.dividends.paid(id))
+                : adjustment;
     }
 
     /** Takes a price that is dated before a dividend which has been paid, and so still has that in it. */

@@ -15,6 +15,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 
@@ -74,8 +75,9 @@ record ActionsAhead(Sections state, int id, long acceptedNs) {
         for (Conversion conversion : ahead) {
             converted = conversion.terms(converted);
         }
+        boolean convertsPrice = state.versions.has(RuleChange.VALUES_KEEP_THEIR_TIMES);
         Instrument terms = here.resized(
-                present.price(),
+                convertsPrice && there.price() != before.price() ? converted.price() : present.price(),
                 there.exactMultiplier().equals(before.exactMultiplier())
                         ? present.exactMultiplier()
                         : converted.exactMultiplier(),
@@ -91,7 +93,7 @@ record ActionsAhead(Sections state, int id, long acceptedNs) {
                 .equals(terms)) {
             doubt(Reason.Cause.LATE_SPLIT);
         }
-        // An opening price counts no more once the instrument has split.
+        // The split has paid its fractions at the opening price that this one replaces.
         if (there.price() != before.price()
                 && state.instruments.latestTick(id).timeNs() == ListedInstrument.NEVER_TICKED) {
             state.doubts.raiseOnInstrument(id, Reason.Cause.UNDATED_PRICE, Phrase.NONE);
@@ -106,7 +108,7 @@ record ActionsAhead(Sections state, int id, long acceptedNs) {
             gains = conversion.ratio().scenarios(gains);
             price = price == null ? null : conversion.ofUnderlying().price(price);
         }
-        return new Scenarios(sent.instrument(), gains, price);
+        return new Scenarios(sent.instrument(), gains, price, sent.statedAtNs());
     }
 
     private Expiry settlement(Expiry sent, List<Conversion> ahead) {

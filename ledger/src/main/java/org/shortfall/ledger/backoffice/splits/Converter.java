@@ -12,6 +12,7 @@ import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.definitions.ContractTimes;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -86,6 +87,7 @@ public record Converter(Sections state, Effects effects) {
         instruments.define(id, conversion.terms(conversion.before()));
         if (conversion.stated() != null) {
             state.prices.redefinedHoldings.converted(id);
+            new ContractTimes(state).adjusted(id, conversion);
         } else {
             history = state.undatedPrices.beforeSplit(id, history, conversion.effectiveNs(), hasJumped);
         }

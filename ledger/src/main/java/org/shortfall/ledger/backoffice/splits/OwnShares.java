@@ -73,7 +73,8 @@ public record OwnShares(Sections state, long acceptedNs) {
                             ratio.scenarios(old.gains()),
                             old.underlyingPrice() == null
                                     ? null
-                                    : new Ratio(split.newShares(), split.oldShares()).price(old.underlyingPrice()));
+                                    : new Ratio(split.newShares(), split.oldShares()).price(old.underlyingPrice()),
+                            old.statedAtNs());
                 case Expiry old -> old.at(ratio.price(old.price()));
                 default -> input;
             };
@@ -87,7 +88,8 @@ public record OwnShares(Sections state, long acceptedNs) {
             case InstrumentChange it ->
                 InstrumentChange.ofRisk(ownName(it.instrument(), it.underlying()), RiskTerms.NONE)
                         .then(it);
-            case Scenarios it -> new Scenarios(ownName(it.instrument(), null), it.gains(), it.underlyingPrice());
+            case Scenarios it ->
+                new Scenarios(ownName(it.instrument(), null), it.gains(), it.underlyingPrice(), it.statedAtNs());
             case Expiry it -> it.of(ownName(it.instrument(), null));
             case PriceOverride it
             when !state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->

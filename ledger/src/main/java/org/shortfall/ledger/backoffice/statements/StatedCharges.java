@@ -14,12 +14,17 @@ import org.shortfall.model.Trade;
 
 /** Judges charges that are first stated after a statement whose cash covers their trade. It can have had them only as a break. */
 public record StatedCharges(Sections state) {
-    /** Whether the account is sure to lack this cash, which a trade's charges add. It is flagged if that can't be told. */
-    public boolean isLacked(Trade trade, String currency, BigDecimal cash) {
+    /** Whether the account is sure to lack this cash, which a trade's charges add. It is flagged if that can't be told. They are from {@code earliestNs} or later. */
+    public boolean isLacked(Trade trade, long earliestNs, String currency, BigDecimal cash) {
         int account = state.names.accounts().id(trade.account());
+        if (!state.cutOffs.coversCash(account, earliestNs)) {
+            return true;
+        }
         int currencyId = state.instruments.currencyId(currency);
-        List<CashBreak> since = state.history.of(account).cashBreaksSince(trade.timeNs(), currencyId);
-        if (since.isEmpty() || cash.signum() == 0) {
+        List<CashBreak> since = state.history.of(account).cashBreaksSince(earliestNs, currencyId);
+        boolean mayBeInOpening = earliestNs < trade.timeNs()
+                && earliestNs <= state.history.of(account).openedNs();
+        if ((since.isEmpty() && !mayBeInOpening) || cash.signum() == 0) {
             // A comparison that has yet to be booked may have found it as a break.
             state.cutOffs.pastChanged(account, state.progress.position());
             return true;

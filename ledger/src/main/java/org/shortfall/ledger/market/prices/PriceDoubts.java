@@ -120,6 +120,9 @@ public final class PriceDoubts {
         if (!hasOneGate()) {
             return;
         }
+        if (state.versions.has(RuleChange.VALUES_KEEP_THEIR_TIMES) && manual.isOpeningPrice(id)) {
+            state.undatedPrices.opened(id);
+        }
         manual.opened(id);
         long mark = state.adjustments.marketMark(id);
         // An opening price of zero only says that none was known.

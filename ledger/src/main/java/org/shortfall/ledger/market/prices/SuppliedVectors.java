@@ -63,7 +63,21 @@ public final class SuppliedVectors implements Section {
         lapseAt(option, timeNs == 0 ? UNDATED : lapseAfter(timeNs));
     }
 
-    private static long lapseAfter(long timeNs) {
+    /** The vector that stands has been stated again, as of this time if that is positive. */
+    public void restated(int option, long statedNs) {
+        long lapseNs = rows.get(option, LAPSE_NS);
+        if (statedNs > 0 && lapseNs != 0 && lapseNs < lapseAfter(statedNs)) {
+            lapseAt(option, lapseAfter(statedNs));
+        }
+    }
+
+    /** A time from which another shard counts the same day as this one does, or else the given one. */
+    public long startNsOr(int option, long otherwiseNs) {
+        long startNs = instruments.isListed(option) ? rows.get(option, LAPSE_NS) - Times.NS_PER_DAY : 0;
+        return startNs > 0 ? startNs : otherwiseNs;
+    }
+
+    public static long lapseAfter(long timeNs) {
         return Math.ceilDiv(timeNs + Times.NS_PER_DAY, MINUTE_NS) * MINUTE_NS;
     }
 

@@ -72,6 +72,19 @@ public final class UndatedPrices implements Section {
         }
     }
 
+    /** A row of terms has priced the present shares. It says when it was written, and its price may be the close before that. */
+    void opened(int id) {
+        Adjustment adjustment = state.adjustments.of(id);
+        SplitHistory splits = adjustment.splits();
+        if (splits != null) {
+            Quote price = state.instruments.latestTick(id);
+            state.adjustments.set(id, adjustment.withSplits(splits.withOpeningPrice(price)));
+            if (splits.suggestsOldShares(price.price())) {
+                doubt(id);
+            }
+        }
+    }
+
     /** An earlier version let such a price stand above its feed's. */
     void askFeedsAgain() {
         sentNs.keySet().stream().filter(this::isMark).forEach(state.prices.unmentioned::pricedWithNoTime);
