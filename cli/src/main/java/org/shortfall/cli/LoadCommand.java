@@ -44,6 +44,7 @@ import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
+import org.shortfall.model.naming.Symbols;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.rows.ScheduleRows;
@@ -239,10 +240,12 @@ final class LoadCommand extends Subcommand {
             return List.of();
         }
         ClusterInstruments instruments = new ClusterInstruments(cluster);
-        // A file of dividends does not name the options that they may adjust.
+        // A file of dividends does not name the options that they may adjust, and an OSI symbol need not be its
+        // option's name.
         Optional<Catalogue> all = source.toFile().length() <= SMALL_FILE_BYTES
                         && kind != RowKind.DIVIDENDS
                         && !file.table().describesContracts()
+                        && file.instrumentsNamed().stream().noneMatch(Symbols::isOsi)
                 ? Optional.empty()
                 : instruments.all();
         return all.orElseGet(() -> instruments.named(file.instrumentsNamed())).underEveryName();

@@ -2,10 +2,12 @@ package org.shortfall.gateway;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.TradeColumns;
+import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.OsiNames;
 import org.shortfall.model.naming.Symbols;
 import org.shortfall.model.rows.Layout;
@@ -27,15 +29,25 @@ record OptionNames(ClusterDirectory directory) {
             if (!isUnknown(name)) {
                 return row;
             }
-            long timeNs = Stream.of("fill_time", "time", "as_of")
+            long timeNs = Stream.of("time", "as_of")
                     .filter(row::has)
                     .findFirst()
                     .map(row::timeNs)
                     .orElse(Long.MAX_VALUE);
+            Directory all = directory.asOf(cameNs);
+            OsiNames.requireOneMeaning(kind, row, all, names -> OsiNames.resolve(name, names));
+            Directory then = Objects.requireNonNullElseGet(OsiNames.ofItsTime(kind, row, all), () -> all.at(timeNs));
             Map<String, String> texts = new HashMap<>(row.texts());
-            texts.put(INSTRUMENT, OsiNames.resolve(name, directory.asOf(cameNs).at(timeNs)));
+            texts.put(INSTRUMENT, OsiNames.resolve(name, then));
             return new JsonRow(texts, row.agreedNs());
         };
+    }
+
+    /** The same for the names in a statement of this cut-off. */
+    UnaryOperator<String> resolverAt(long cutOffNs) {
+        long cameNs = System.nanoTime();
+        return name ->
+                isUnknown(name) ? OsiNames.resolve(name, directory.asOf(cameNs).at(cutOffNs)) : name;
     }
 
     private boolean isUnknown(String name) {

@@ -126,12 +126,12 @@ record StatementEndpoints(
 
     /** The statement has books if any of its rows has that field, even empty. */
     private Sent read(HttpCall call) {
-        UnaryOperator<JsonRow> named = options.resolver(RowKind.POSITIONS);
+
         List<OpeningPosition> positions = new ArrayList<>();
         List<Boolean> haveBooks = new ArrayList<>();
         Statement cash = Statement.withoutBooks();
         JsonBody.Reading<?> readPositions = body -> haveBooks.addAll(body.rows(RowKind.POSITIONS.columns(), row -> {
-            positions.add((OpeningPosition) RowKind.POSITIONS.read(named.apply(row)));
+            positions.add((OpeningPosition) RowKind.POSITIONS.read(row));
             return row.texts().containsKey("book");
         }));
         JsonBody.Reading<?> readCash = body -> body.rows(
@@ -141,8 +141,12 @@ record StatementEndpoints(
         JsonRow fields =
                 JsonBody.read(call, body -> body.object(FIELDS, Map.of("positions", readPositions, "cash", readCash)));
         Statement statement = haveBooks.contains(true) ? Statement.withBooks() : Statement.withoutBooks();
-        positions.forEach(statement::add);
-        return new Sent(statement.addCashOf(cash), Times.toInstant(fields.timeNsOrNow("as_of")), fields);
+        // The cut-off may come after the rows, and decides what their symbols mean.
+        long cutOffNs = fields.timeNsOrNow("as_of");
+        UnaryOperator<String> named = options.resolverAt(cutOffNs);
+        positions.forEach(row -> statement.add(new OpeningPosition(
+                row.account(), row.book(), named.apply(row.instrument()), row.exactQuantity(), row.price())));
+        return new Sent(statement.addCashOf(cash), Times.toInstant(cutOffNs), fields);
     }
 
     private static Object object(List<String> fields, List<@Nullable Object> cells) {

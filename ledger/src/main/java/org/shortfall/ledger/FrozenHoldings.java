@@ -14,11 +14,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.openings.Loads.Load;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
@@ -27,6 +29,7 @@ import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.market.FrozenMarket;
 import org.shortfall.ledger.market.JournalDays;
+import org.shortfall.ledger.names.FormerNames;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.ByAccount;
@@ -88,6 +91,10 @@ public final class FrozenHoldings {
     private final ByAccount<Shown> history;
     private final boolean keepsHistory;
     private final BitSet redefined;
+
+    /** Names of merged stocks, under which a statement of this cut-off may have either the old shares or the new. */
+    private final List<String> inUnknownShares;
+
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
@@ -119,6 +126,14 @@ public final class FrozenHoldings {
         history = state.history.accounts.copy();
         keepsHistory = state.history.isKept();
         redefined = state.postings.redefinedAfter(cutOffNs);
+        inUnknownShares = names.instruments()
+                .formerOwners
+                .boughtSince(-1)
+                .map(FormerNames.Former::spelling)
+                .distinct()
+                .filter(spelling -> new DatedNames(state).isInUnknownShares(spelling, cutOffNs))
+                .map(names.instruments().spellings()::name)
+                .toList();
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
     }
@@ -155,8 +170,9 @@ public final class FrozenHoldings {
         }
         return new Inventory(
                 tag,
-                IntStream.range(0, instrumentCount)
-                        .mapToObj(id -> article(id, later))
+                Stream.concat(
+                                IntStream.range(0, instrumentCount).mapToObj(id -> article(id, later)),
+                                inUnknownShares.stream().map(name -> new Article(name, Use.MERGED, null, null)))
                         .toList(),
                 IntStream.range(0, bookCount).mapToObj(names.books()::name).toList(),
                 names.instruments().aliasesAt(cutOffNs),

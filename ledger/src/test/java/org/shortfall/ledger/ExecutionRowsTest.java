@@ -35,12 +35,14 @@ import org.shortfall.model.OrderFill;
 import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Side;
+import org.shortfall.model.Sighting;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
 import org.shortfall.model.UnbookedReport;
@@ -162,6 +164,41 @@ class ExecutionRowsTest {
 
         assertThat(desk.rig.apply(second).reasons()).containsEntry(0, OrderFill.INSTRUMENTS_CHANGED);
         assertThat(desk.quantity("A", "ACME")).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BOLT, BOLT.N, REFUSED", "BOLT.N, BOLT, REFUSED", "BOLT, ACME, SAVED"})
+    void aTradeIdIsKnownUnderEachNameOfItsInstrument(String first, String second, Outcome expected) {
+        Desk desk = desk(Version.CURRENT);
+        desk.rig.apply(withTradeId("one", "E1", first));
+
+        ExecutionId asked = buy(OrderFill.ofTradeId("T1", second)).id();
+        List<Sighting> seen = desk.rig.await(done -> desk.rig.ledger.sightings(List.of(asked), done));
+        assertThat(seen)
+                .hasSize(expected == Outcome.SAVED ? 0 : 1)
+                .allMatch(each -> each.id().equals(asked));
+        assertThat(desk.rig.apply(withTradeId("one", "E2", second)).outcomes()).containsExactly(expected);
+    }
+
+    @Test
+    void twoReportsOfATradeThatAreBothBookedUnderTwoNamesFlagTheAccount() {
+        Desk crossed = desk(Version.CURRENT);
+        crossed.rig.apply(withTradeId("one", "E1", "BOLT"));
+        Execution capture = new Execution(buy("R1").id(), "", "BOLT.N", 5, 10 * ONE, 0);
+        crossed.rig.apply(capture, OrderFill.aliasByTradeId(capture, "T1"));
+        assertThat(ContractDesk.doubts(crossed, "A")).contains(Reason.Cause.CONFLICT);
+
+        Desk twoSources = desk(Version.CURRENT);
+        twoSources.rig.apply(withTradeId("one", "E1", "BOLT"));
+        twoSources.rig.apply(withTradeId("two", "E2", "BOLT.N"));
+        assertThat(ContractDesk.doubts(twoSources, "A")).contains(Reason.Cause.BOOKED_TWICE);
+    }
+
+    private static Postings withTradeId(String source, String execId, String instrument) {
+        Postings batch = columns(List.of(
+                new Execution(new ExecutionId(source, DAY, execId, "A", Side.BUY), "", instrument, 5, 10 * ONE, 0)));
+        batch.executions().details().setTradeId(0, "T1".getBytes(UTF_8), 0, 2);
+        return batch;
     }
 
     @Test

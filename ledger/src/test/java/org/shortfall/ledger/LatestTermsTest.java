@@ -357,7 +357,7 @@ class LatestTermsTest {
 
         assertThat(terms("META").risk().group()).isEqualTo("G");
         assertThat(doubts(desk, "A")).isEmpty();
-        save("META kind=stock price=101 stated_at=200");
+        assertThat(desk.listing("META").mark()).isEqualTo(price("101"));
     }
 
     @Test

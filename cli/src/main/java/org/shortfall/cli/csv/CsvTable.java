@@ -16,6 +16,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.PastMeaning;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
 
@@ -238,7 +239,8 @@ public final class CsvTable {
 
     /** The one name of an instrument that may have several. */
     String symbolOf(String name) {
-        return directory.symbolOf(name);
+        // At any stated time, a merged stock's name means that stock and not its buyer.
+        return directory.at(PastMeaning.FOR_GOOD - 1).symbolOf(name);
     }
 
     Path path() {

@@ -149,19 +149,27 @@ final class QualifiedRow implements Fields {
     public String name(String column) {
         if (!column.equals(INSTRUMENT)) {
             return row.name(column);
-        } else if (row.header().describesContracts()) {
-            return new ContractColumns(row, directoryOfItsTime()).instrument(spelling.monthlyOptions());
         }
-        String name = row.name(column);
+        OsiNames.requireOneMeaning(row.header().layout(), this, directory, this::instrumentIn);
+        boolean isPlain = !row.header().describesContracts() && !Symbols.isOsi(row.name(column));
+        return isPlain ? row.name(column) : instrumentIn(directoryOfItsTime());
+    }
+
+    private String instrumentIn(Directory names) {
+        if (row.header().describesContracts()) {
+            return new ContractColumns(row, names).instrument(spelling.monthlyOptions());
+        }
+        String name = row.name(INSTRUMENT);
         return Symbols.isOsi(name) && OsiNames.areResolvedIn(row.header().layout())
-                ? OsiNames.resolve(name, directoryOfItsTime())
+                ? OsiNames.resolve(name, names)
                 : name;
     }
 
     private Directory directoryOfItsTime() {
         String asOf = Qualifier.AS_OF.column();
-        if (row.has("fill_time")) {
-            return directory.at(timeNsOrNow("fill_time"));
+        Directory dated = OsiNames.ofItsTime(row.header().layout(), this, directory);
+        if (dated != null) {
+            return dated;
         } else if (has("time") || row.has("time") || row.has(Qualifier.DATE.column())) {
             return directory.at(time().timeNs());
         }

@@ -93,6 +93,8 @@ public final class TradingCore {
                 && rows.hasEveryId(row)
                 && timesNs[row] >= earliestNs
                 && timesNs[row] <= latestNs
+                && (rows.spellings[row] == rows.instruments[row]
+                        || !names.formerOwners.endsInMerger(rows.spellings[row]))
                 && (!hasReferred || names.meaning(rows.spellings[row]) == rows.instruments[row])
                 && (accounts.has(rows.accounts[row]) || clearAccount(rows.accounts[row]))
                 && (instruments.has(rows.instruments[row]) || clearInstrument(rows.instruments[row]))) {

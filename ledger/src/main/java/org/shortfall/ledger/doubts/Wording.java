@@ -156,6 +156,11 @@ public enum Wording {
     BEFORE_JOINING(
             "it is from before two stocks were joined: if they were two companies, reconcile the holders; then confirm it"),
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
+    JOINED_IN_DOUBT("it has been joined with another name that was in doubt: %s"),
+    JOINED_AFTER_ACTION("shares that were held as %s may lack a split or dividend that came under its other name"),
+    HELD_AFTER_MERGER("a quantity of %s from after its merger may be in either stock's shares"),
+    OPENED_UNDER_TWO_NAMES(
+            "two equal rows name stocks that have since been joined, and one was booked: reconcile the account, and dismiss this"),
     MERGED_INTO_NEW_NAME(
             "%s was in a merger whose buyer had only just got its symbol, so the two changes may have crossed: reconcile the holders, then confirm it"),
     AMENDED_IN_OLD_SHARES("a trade in %s was changed after a statement, and a split from between the two came later"),

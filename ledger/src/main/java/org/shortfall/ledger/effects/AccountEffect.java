@@ -361,6 +361,14 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    /** An opening position is about to follow a merger into this lot, which must not shut out the buyer's own row. */
+    record ReservedLot(int book, int buyer) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            LateOpening.reserve(target, account, book, buyer);
+        }
+    }
+
     record MergedLot(int book, int from, int into) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {

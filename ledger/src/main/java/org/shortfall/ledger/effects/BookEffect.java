@@ -120,6 +120,40 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Ties to one doubt the accounts that are tied to another. */
+    record Retied(Tie from, Tie to) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.tiedTo(from).forEach(account -> book.tie(account, to));
+        }
+    }
+
+    /** Doubts those of these accounts that opened with the instrument, also if they have sold it. */
+    record DoubtedOpeners(int instrument, BitSet accounts, NotedDoubt doubt) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.history().openersOf(instrument).stream()
+                    .filter(accounts::get)
+                    .forEach(account -> book.noted().raise(account, doubt));
+        }
+    }
+
+    /** One instrument's dividends have passed to another, so what they paid is noted under that. */
+    record PassedAccruals(int from, int into) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.possibleHolders(from).stream()
+                    .filter(book::hasAccount)
+                    .forEach(account -> new TreeMap<>(book.history().accruals(account)).forEach((accrual, amount) -> {
+                        if (accrual.instrument() == from) {
+                            book.history().endAccruals(account, List.of(accrual));
+                            book.history()
+                                    .accrue(account, new Accrual(accrual.exTimeNs(), into), amount, accrual.exTimeNs());
+                        }
+                    }));
+        }
+    }
+
     /** Gives each account that is tied to a doubt one of its own, which outlasts the instrument. */
     record TiesNoted(Tie tie, NotedDoubt doubt) implements BookEffect {
         @Override

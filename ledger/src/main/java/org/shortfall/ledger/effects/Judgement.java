@@ -35,9 +35,7 @@ public sealed interface Judgement extends Effect {
     record AddIfFirst(LateOpening opening, List<Integer> likeBooks) implements Judgement {
         @Override
         public Outcome applyTo(Book target, int account) {
-            Outcome outcome = opening.wasOpenedInFormerOwner(target, account)
-                    ? Outcome.DUPLICATE
-                    : target.judgeOpening(account, opening.book(), opening.instrument(), opening.millionths());
+            Outcome outcome = opening.judge(target, account);
             if (outcome == Outcome.SAVED && likeBooks.stream().anyMatch(book -> isOpenedIn(book, target, account))) {
                 return Outcome.REFUSED;
             } else if (outcome == Outcome.SAVED) {

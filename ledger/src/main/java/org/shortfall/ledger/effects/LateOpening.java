@@ -16,6 +16,7 @@ import org.shortfall.model.Quantity;
  * @param carriedAt a future is bought at this price, so it adds only its gain since. Null for anything else
  * @param formerOwners the instruments that its name has meant before
  * @param namesHaveSpans see {@link RuleChange#NAMES_HAVE_SPANS}
+ * @param isOfBuyer its lot may have been {@linkplain #reserve reserved}
  */
 public record LateOpening(
         int book,
@@ -24,7 +25,12 @@ public record LateOpening(
         @Nullable Long carriedAt,
         List<Integer> formerOwners,
         boolean namesHaveSpans,
+        boolean isOfBuyer,
         Since since) {
+    // A lot's opening quantities also record these two events. No position is so large.
+    private static final long RESERVED = Long.MIN_VALUE + 1;
+    private static final long CLAIMED = Long.MIN_VALUE + 2;
+
     /**
      * What has happened to the instrument since the opening's time.
      *
@@ -51,8 +57,33 @@ public record LateOpening(
                         || target.quantity(account, book, owner).compareTo(Quantity.toBigDecimal(millionths)) != 0);
     }
 
+    /** Keeps a lot that has had no fills open for its own row, whatever a merger then adds to it. */
+    static void reserve(Book target, int account, int book, int instrument) {
+        if (target.judgeOpening(account, book, instrument, RESERVED) == Outcome.SAVED) {
+            var _ = target.markOpened(account, book, instrument, RESERVED);
+        }
+    }
+
+    private boolean isReserved(Book target, int account) {
+        return isOfBuyer
+                && target.judgeOpening(account, book, instrument, RESERVED) == Outcome.DUPLICATE
+                && target.judgeOpening(account, book, instrument, CLAIMED) != Outcome.DUPLICATE;
+    }
+
+    Outcome judge(Book target, int account) {
+        if (wasOpenedInFormerOwner(target, account)) {
+            return Outcome.DUPLICATE;
+        }
+        return isReserved(target, account) ? Outcome.SAVED : target.judgeOpening(account, book, instrument, millionths);
+    }
+
     void add(Book target, int account) {
-        if (target.markOpened(account, book, instrument, millionths)) {
+        boolean isReserved = isReserved(target, account);
+        if (isReserved) {
+            target.history().noteOpening(account, book, instrument, CLAIMED);
+            target.history().noteOpening(account, book, instrument, millionths);
+        }
+        if (isReserved || target.markOpened(account, book, instrument, millionths)) {
             trade(target, account, carriedAt == null ? 0 : carriedAt);
             if (carriedAt != null) {
                 target.history().carry(account, book, instrument, carriedAt);

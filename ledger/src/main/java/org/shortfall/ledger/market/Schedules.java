@@ -8,9 +8,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.names.InstrumentNames;
@@ -22,6 +27,7 @@ import org.shortfall.model.HouseRates;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Schedule;
 import org.shortfall.model.Schedule.Row;
 import org.shortfall.model.Schedule.Target;
@@ -40,13 +46,15 @@ public final class Schedules implements Section {
 
     private final InstrumentTable instruments;
     private final InstrumentNames names;
+    private final Versions versions;
     private final Effects effects;
     private final Map<String, Stored> stored = new TreeMap<>();
 
     /** Other threads share it, so each change makes a new map. */
     private Map<String, HouseSchedule> inForce = Map.of();
 
-    Schedules(InstrumentTable instruments, InstrumentNames names, Effects effects) {
+    Schedules(InstrumentTable instruments, InstrumentNames names, Versions versions, Effects effects) {
+        this.versions = versions;
         this.instruments = instruments;
         this.names = names;
         this.effects = effects;
@@ -102,13 +110,10 @@ public final class Schedules implements Section {
                 .map(Row::describe)
                 .collect(Collectors.toSet());
         for (Row row : schedule.rows()) {
-            int id = isById(row) ? names.id(row.name()) : Names.UNKNOWN;
+            int id = idOf(row, schedule, names::id);
             boolean applies = switch (row.target()) {
-                case INSTRUMENT -> hasRates(id) && !names.isOfBoughtStock(row.name());
-                case CLASS ->
-                    id >= 0
-                            && !names.isOfBoughtStock(row.name())
-                            && instruments.membersOf(id).stream().anyMatch(this::hasRates);
+                case INSTRUMENT -> hasRates(id);
+                case CLASS -> id >= 0 && instruments.membersOf(id).stream().anyMatch(this::hasRates);
                 case LABEL -> labels.contains(row.name());
                 case ALL -> true;
             };
@@ -135,9 +140,30 @@ public final class Schedules implements Section {
 
     private List<Integer> idsOf(Schedule schedule) {
         return schedule.rows().stream()
-                .map(row ->
-                        isById(row) && !names.isOfBoughtStock(row.name()) ? names.intern(row.name()) : Names.UNKNOWN)
+                .map(row -> idOf(row, schedule, names::intern))
                 .toList();
+    }
+
+    /** A schedule uses the names of its own time. */
+    private int idOf(Row row, Schedule schedule, ToIntFunction<String> ids) {
+        boolean isDated = versions.has(RuleChange.NAMES_KEEP_THEIR_COMPANY);
+        long timeNs = isDated && schedule.statedAtNs() > 0 ? schedule.statedAtNs() : Long.MAX_VALUE;
+        if (!isById(row)) {
+            return Names.UNKNOWN;
+        } else if (names.isOfBoughtStock(row.name(), timeNs)) {
+            return isDated ? storedId(row, schedule) : Names.UNKNOWN;
+        }
+        String symbol = names.symbolAt(row.name(), timeNs);
+        return ids.applyAsInt(symbol.equals(names.symbol(row.name())) ? row.name() : symbol);
+    }
+
+    /** Version 6 booked some renames as mergers, and only the row that followed its stock shows which. */
+    private int storedId(Row row, Schedule schedule) {
+        Stored old = stored.get(schedule.name());
+        int at = old == null
+                ? -1
+                : old.schedule.rows().stream().map(Row::describe).toList().indexOf(row.describe());
+        return old == null || at < 0 ? Names.UNKNOWN : old.ids.get(at);
     }
 
     private Verdict put(Stored entry) {
@@ -186,13 +212,40 @@ public final class Schedules implements Section {
      * @param to {@link Names#UNKNOWN} for a merger, in which the target's rows do not pass to its buyer
      */
     public void move(int from, int to) {
+        move(to, (entry, row) -> entry.ids.get(row) == from);
+    }
+
+    /** A ticker has meant another stock since this time, also in the schedules that came before word of that. */
+    public void handOver(String name, int to, long timeNs) {
+        move(to, (entry, at) -> {
+            Row row = entry.schedule.rows().get(at);
+            return entry.statedAtNs >= timeNs && isById(row) && row.name().equals(name);
+        });
+    }
+
+    /** The first schedule that has a row for each of the two, with different rates, or null. */
+    public @Nullable String withRivalRows(int one, int other) {
+        return stored.values().stream()
+                .filter(entry -> {
+                    HouseSchedule rates = resolve(entry);
+                    return Stream.of(rates.byInstrument(), rates.byClass())
+                            .anyMatch(rows -> rows.containsKey(one)
+                                    && rows.containsKey(other)
+                                    && !Objects.equals(rows.get(one), rows.get(other)));
+                })
+                .map(entry -> entry.schedule.name())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void move(int to, BiPredicate<Stored, Integer> moves) {
         for (Stored entry : List.copyOf(stored.values())) {
-            if (entry.ids.contains(from)) {
+            if (IntStream.range(0, entry.ids.size()).anyMatch(row -> moves.test(entry, row))) {
                 HouseSchedule present = resolve(entry);
                 List<Integer> ids = new ArrayList<>(entry.ids);
                 for (int i = 0; i < ids.size(); i++) {
                     boolean isOfClass = entry.schedule.rows().get(i).target() == Target.CLASS;
-                    if (ids.get(i) == from) {
+                    if (moves.test(entry, i)) {
                         ids.set(
                                 i,
                                 (isOfClass ? present.byClass() : present.byInstrument()).containsKey(to)

@@ -29,6 +29,11 @@ public final class Dependents {
         }
     }
 
+    public boolean hasAny(int instrument) {
+        IntArrayList dependents = instrument < lists.length ? lists[instrument] : null;
+        return dependents != null && !dependents.isEmpty();
+    }
+
     private IntArrayList listOf(int instrument) {
         if (instrument >= lists.length) {
             lists = Arrays.copyOf(lists, instrument + instrument / 4 + 16);

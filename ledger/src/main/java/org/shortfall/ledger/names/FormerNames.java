@@ -1,9 +1,12 @@
 package org.shortfall.ledger.names;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
@@ -21,10 +24,17 @@ public final class FormerNames implements Section {
      * @param buyer the stock that it was merged into, or {@link Names#UNKNOWN} for an option
      * @param position where the journal ended the span, or zero if an input with no time is not to go by that
      * @param isKept the instrument kept its terms, so its earlier quotes still count
+     * @param isRenamed the buyer is the same company, so the name is still one of its own
      */
-    public record Former(int spelling, int instrument, long untilNs, int buyer, long position, boolean isKept) {
+    public record Former(
+            int spelling, int instrument, long untilNs, int buyer, long position, boolean isKept, boolean isRenamed) {
         public Former(int spelling, int instrument, long untilNs, int buyer, long position) {
-            this(spelling, instrument, untilNs, buyer, position, false);
+            this(spelling, instrument, untilNs, buyer, position, false, false);
+        }
+
+        /** Whether another company bought the stock. */
+        public boolean isMerger() {
+            return buyer != Names.UNKNOWN && !isRenamed;
         }
 
         /** Whether the names that followed it began only then. Before version 4 they held for all time. */
@@ -36,7 +46,9 @@ public final class FormerNames implements Section {
     private final List<Former> all = new ArrayList<>();
     private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
     private final Map<Integer, List<Former>> byInstrument = new ConcurrentHashMap<>();
-    private final Map<Integer, Long> boughtUntilNs = new ConcurrentHashMap<>();
+    private final NavigableMap<Long, List<Former>> boughtByTime = new ConcurrentSkipListMap<>();
+    private final BitSet ofBoughtStocks = new BitSet();
+    private final BitSet buyers = new BitSet();
     private volatile long latestNs = Long.MIN_VALUE;
     private Runnable onChanged = () -> {};
 
@@ -55,11 +67,39 @@ public final class FormerNames implements Section {
 
     public void add(Former name) {
         all.add(name);
+        ofBoughtStocks.set(name.spelling, name.isMerger());
         bySpelling.merge(name.spelling, List.of(name), FormerNames::join);
         byInstrument.merge(name.instrument, List.of(name), FormerNames::join);
-        boughtUntilNs.merge(name.buyer, name.untilNs, Math::max);
+        if (name.buyer != Names.UNKNOWN) {
+            buyers.set(name.buyer);
+            boughtByTime.merge(name.untilNs, List.of(name), FormerNames::join);
+        }
         latestNs = Math.max(latestNs, name.untilNs);
         onChanged.run();
+    }
+
+    /** Whether the spelling's last span ended in a merger. On the apply thread. */
+    public boolean endsInMerger(int spelling) {
+        return ofBoughtStocks.get(spelling);
+    }
+
+    /** On the apply thread. */
+    public boolean isBuyer(int stock) {
+        return buyers.get(stock);
+    }
+
+    /** The mergers through which the spelling had come to lead to a buyer by this time, oldest first. */
+    public List<Former> mergersBefore(int spelling, long timeNs) {
+        if (isEmpty()) {
+            return List.of();
+        }
+        List<Former> spans = of(spelling);
+        int from = 0;
+        int to = 0;
+        for (; to < spans.size() && spans.get(to).untilNs <= timeNs; to++) {
+            from = spans.get(to).isMerger() ? from : to + 1;
+        }
+        return from == to ? List.of() : spans.subList(from, to);
     }
 
     /** Oldest first. */
@@ -78,9 +118,9 @@ public final class FormerNames implements Section {
         return timeNs < latestNs ? at(byInstrument.getOrDefault(instrument, List.of()), timeNs) : null;
     }
 
-    /** Whether the stock has bought another that still had shares of its own at this time. */
-    public boolean hasBoughtSince(int stock, long timeNs) {
-        return timeNs < boughtUntilNs.getOrDefault(stock, Long.MIN_VALUE);
+    /** The names of the stocks that still had shares of their own at this time, and now have a buyer. */
+    public Stream<Former> boughtSince(long timeNs) {
+        return boughtByTime.tailMap(timeNs, false).values().stream().flatMap(List::stream);
     }
 
     private static @Nullable Former at(List<Former> names, long timeNs) {
@@ -95,8 +135,11 @@ public final class FormerNames implements Section {
     public Items freeze() {
         return Items.of(List.copyOf(all), (name, out) -> {
             out.varint(name.spelling).varint(name.instrument).i64(name.untilNs).signed(name.buyer);
-            if (name.position != 0) {
+            if (name.position != 0 || name.isRenamed) {
                 out.varint(name.position).bool(name.isKept);
+            }
+            if (name.isRenamed) {
+                out.bool(true);
             }
         });
     }
@@ -109,6 +152,7 @@ public final class FormerNames implements Section {
                 item.i64(),
                 (int) item.signed(),
                 item.remaining() == 0 ? 0 : item.varint(),
+                item.remaining() != 0 && item.bool(),
                 item.remaining() != 0 && item.bool()));
     }
 }

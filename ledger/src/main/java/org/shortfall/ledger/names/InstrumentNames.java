@@ -10,13 +10,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -53,6 +56,7 @@ public final class InstrumentNames extends Names {
     private volatile int reusedGeneration;
 
     private Runnable onChanged = () -> {};
+    private Supplier<Version> version = () -> Version.CURRENT;
 
     InstrumentNames() {
         this(new Names(), new FormerNames());
@@ -69,6 +73,14 @@ public final class InstrumentNames extends Names {
         formerOwners.onChanged(listener);
     }
 
+    public void followVersion(Supplier<Version> active) {
+        version = active;
+    }
+
+    private boolean has(RuleChange change) {
+        return version.get().has(change);
+    }
+
     /** The names with their present meanings, whatever changes later. On the apply thread. */
     public InstrumentNames frozen() {
         InstrumentNames copy = new InstrumentNames(spellings, formerOwners);
@@ -76,6 +88,8 @@ public final class InstrumentNames extends Names {
         copy.symbols = symbols.clone();
         copy.forgottenIn = forgottenIn.clone();
         copy.formerMeanings.putAll(formerMeanings);
+        Version active = version.get();
+        copy.version = () -> active;
         return copy;
     }
 
@@ -193,14 +207,17 @@ public final class InstrumentNames extends Names {
      */
     public void handOver(int spelling, int to, long timeNs, long position) {
         for (int each : List.of(at(symbols, meaning(spelling)), at(symbols, to), spelling)) {
-            formerOwners.add(new FormerNames.Former(each, meaning(each), timeNs, UNKNOWN, position, true));
+            formerOwners.add(new FormerNames.Former(each, meaning(each), timeNs, UNKNOWN, position, true, false));
         }
     }
 
     /** The present symbol of whatever the name meant at this time, if it has since been handed to another instrument. */
     public String symbolAt(String name, long timeNs) {
         FormerNames.Former former = formerOwners.ofSpelling(spellings.id(name), timeNs);
-        return former != null && former.isKept() ? name(survivor(former.instrument())) : symbol(name);
+        return former != null
+                        && (former.isKept() || (former.buyer() != UNKNOWN && has(RuleChange.NAMES_KEEP_THEIR_COMPANY)))
+                ? name(survivor(former.instrument()))
+                : symbol(name);
     }
 
     /** The spelling has its present meaning only from this time. Until then it keeps the one that it had before. */
@@ -214,7 +231,9 @@ public final class InstrumentNames extends Names {
     /** What a price or a row of terms under this spelling is about. A merged stock's are not its buyer's. */
     int described(int spelling) {
         List<FormerNames.Former> owners = formerOwners.of(spelling);
-        return !owners.isEmpty() && owners.getLast().buyer() == meaning(spelling)
+        return !owners.isEmpty()
+                        && owners.getLast().isMerger()
+                        && owners.getLast().buyer() == meaning(spelling)
                 ? owners.getLast().instrument()
                 : meaning(spelling);
     }
@@ -222,6 +241,18 @@ public final class InstrumentNames extends Names {
     /** Whether the name was that of a stock which has been merged into its buyer. */
     public boolean isOfBoughtStock(String name) {
         return !formerOwners.isEmpty() && described(spellings.id(name)) != id(name);
+    }
+
+    /** The same for an input of this time, even if the name has been given to another stock since. */
+    public boolean isOfBoughtStock(String name, long timeNs) {
+        if (isOfBoughtStock(name)) {
+            return true;
+        }
+        FormerNames.Former span = formerOwners.ofSpelling(spellings.id(name), timeNs);
+        return span != null
+                && has(RuleChange.NAMES_KEEP_THEIR_COMPANY)
+                && (span.isMerger()
+                        || !formerOwners.mergersBefore(span.spelling(), timeNs).isEmpty());
     }
 
     public boolean hasChangedHands(String name) {
@@ -250,6 +281,14 @@ public final class InstrumentNames extends Names {
             return spellings.name(name.spelling());
         }
         int survivor = survivor(instrument);
+        if (survivor != instrument) {
+            for (int step : mergerChain(instrument)) {
+                FormerNames.Former onTheWay = step == survivor ? null : formerOwners.ofInstrument(step, timeNs);
+                if (onTheWay != null) {
+                    return spellings.name(onTheWay.spelling());
+                }
+            }
+        }
         FormerNames.Former lost = formerOwners.ofInstrument(survivor, timeNs);
         return lost != null && lost.isWholeSpan() ? spellings.name(lost.spelling()) : name(survivor);
     }
@@ -283,6 +322,24 @@ public final class InstrumentNames extends Names {
                 .toList();
     }
 
+    /** The other names of what a spelling means. A merged stock's name has none, and is none of its buyer's. On the apply thread. */
+    public List<String> synonyms(int spelling) {
+        int instrument = meaning(spelling);
+        if (spelling < 0 || !otherSpellings.hasAny(instrument) || formerOwners.endsInMerger(spelling)) {
+            return List.of();
+        }
+        List<String> found = new ArrayList<>(2);
+        for (int other : spellingsOf(instrument)) {
+            if (other != spelling
+                    && !formerOwners.endsInMerger(other)
+                    && !spellings.name(other).startsWith(PLACEHOLDER)) {
+                found.add(spellings.name(other));
+            }
+        }
+        found.sort(null);
+        return found;
+    }
+
     /** Makes a name that is no instrument's symbol mean a new id, which is undefined. */
     public void free(int spelling) {
         int id = spellings.intern(PLACEHOLDER + spellings.size());
@@ -309,16 +366,35 @@ public final class InstrumentNames extends Names {
         return last >= 0 && spellings.isForgotten(last) ? UNKNOWN : last;
     }
 
+    /** The instrument, and then each that its shares have been merged into, up to its {@link #survivor}. */
+    public List<Integer> mergerChain(int instrument) {
+        List<Integer> chain = new ArrayList<>(List.of(instrument));
+        while (isMerged(chain.getLast())) {
+            chain.add(has(RuleChange.MERGER_CHAINS) ? nextInChain(chain.getLast()) : survivor(instrument));
+        }
+        return chain;
+    }
+
+    /** Whether the stock, or one that it has absorbed, has bought another that still had shares of its own at this time. */
+    public boolean hasBoughtSince(int stock, long timeNs) {
+        return timeNs < formerOwners.latestNs()
+                && formerOwners
+                        .boughtSince(timeNs)
+                        .anyMatch(name -> name.buyer() == stock
+                                || (has(RuleChange.MERGER_CHAINS) && survivor(name.buyer()) == stock));
+    }
+
     private boolean isMerged(int instrument) {
         return meaning(at(symbols, instrument)) != instrument;
     }
 
-    /** A symbol leaves its instrument only by a merger, so it went to the survivor, wherever it has gone since. */
     private int mergedInto(int instrument) {
         Integer known = shortcuts.get(instrument);
-        if (known != null) {
-            return known;
-        }
+        return known != null ? known : nextInChain(instrument);
+    }
+
+    /** A symbol leaves its instrument only by a merger, so it went to the survivor, wherever it has gone since. */
+    private int nextInChain(int instrument) {
         int spelling = at(symbols, instrument);
         List<Integer> former = formerMeanings.getOrDefault(spelling, List.of());
         int next = former.lastIndexOf(instrument) + 1;

@@ -4,15 +4,22 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.SettlementTime;
 
 /** Names an option on a stock, an index or a future. */
 record OptionSearch(Description wanted, Directory directory) {
+    /** A standard contract is on 100 shares, and is priced by the share or as a whole. */
+    private static final Set<Multiplier> STANDARD_SIZES = Set.of(Multiplier.parse("100"), Multiplier.parse("1"));
+
     String name() {
         Instrument named = directory.find(wanted.name());
         if (named != null && named.kind().isOption()) {
@@ -34,7 +41,7 @@ record OptionSearch(Description wanted, Directory directory) {
 
     /** Weekly options share a month with the standard one, so a month alone finds only an option on a future, which is named by it. */
     private String byMonthInName(Maturity maturity) {
-        String matched = match(maturity);
+        String matched = match(maturity, _ -> true);
         Instrument option = matched == null ? null : directory.find(matched);
         if (option == null || !isNamedByMonth(option)) {
             throw new InvalidInputException("the " + wanted
@@ -59,7 +66,26 @@ record OptionSearch(Description wanted, Directory directory) {
     /** For a description that has every term. */
     @Nullable
     String definedOrNull() {
-        return match(Objects.requireNonNull(wanted.maturity()));
+        return match(Objects.requireNonNull(wanted.maturity()), this::isAsItsRootImplies);
+    }
+
+    /** An option with a name of the firm's own is an OSI symbol's only if it has the terms that the symbol leaves unsaid. */
+    private boolean isAsItsRootImplies(Instrument option) {
+        if (Symbols.isOsi(option.instrument())) {
+            return true;
+        }
+        Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
+        OsiSymbol symbol = new OsiSymbol(wanted.root(), "", 0);
+        boolean isStandard = STANDARD_SIZES.contains(option.exactMultiplier()) && deliversItsMultiplier(option);
+        return (underlying == null || underlying.kind() != Kind.FUTURE)
+                && (isStandard || !hasPlainRoot())
+                && (option.risk().settles() == null
+                        || !symbol.impliesSettlementTime()
+                        || symbol.settlesInTheMorning() == (option.risk().settles() == SettlementTime.AM));
+    }
+
+    private boolean hasPlainRoot() {
+        return !Character.isDigit(wanted.root().charAt(wanted.root().length() - 1));
     }
 
     private String byTerms(Maturity maturity) {
@@ -75,7 +101,7 @@ record OptionSearch(Description wanted, Directory directory) {
                 && (byUsual.expiry() == null || matures(byUsual, maturity))) {
             return byUsual.instrument();
         }
-        String matched = match(maturity);
+        String matched = match(maturity, _ -> true);
         if (matched != null) {
             return matched;
         }
@@ -92,11 +118,12 @@ record OptionSearch(Description wanted, Directory directory) {
     }
 
     /** A holiday may move a month's standard option to the Thursday, so that day serves if the Friday has none. */
-    private @Nullable String match(Maturity maturity) {
+    private @Nullable String match(Maturity maturity, Predicate<Instrument> suits) {
         List<String> roots =
                 List.of(wanted.root(), Symbols.withoutPunctuation(wanted.root()), directory.symbolOf(wanted.name()));
         List<Instrument> fitting = directory.options(wanted.strike(), roots).stream()
                 .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it) && matures(it, maturity))
+                .filter(suits)
                 .toList();
         boolean hasFriday =
                 fitting.stream().anyMatch(it -> maturity.optionExpiry().equals(it.expiry()));
@@ -112,8 +139,7 @@ record OptionSearch(Description wanted, Directory directory) {
      * with its plain root and another deliverable: the market lists new standard contracts under that root.
      */
     private boolean hasRoot(Instrument option) {
-        boolean isPlain = !Character.isDigit(wanted.root().charAt(wanted.root().length() - 1));
-        return !(isPlain && isAdjusted(option)) && hasOwnRoot(option);
+        return !(hasPlainRoot() && isAdjusted(option)) && hasOwnRoot(option);
     }
 
     /** Each word by which {@link #hasOwnRoot} may find the option. */
@@ -135,12 +161,31 @@ record OptionSearch(Description wanted, Directory directory) {
         String underlying = Objects.requireNonNull(option.underlying());
         String ownRoot = Symbols.rootOfOption(option.instrument());
         if ((ownRoot != null && Symbols.withoutPunctuation(wanted.root()).equals(Symbols.withoutPunctuation(ownRoot)))
-                || Matches.beginsWith(option.instrument(), wanted.root())) {
+                || (Matches.beginsWith(option.instrument(), wanted.root()) && mayBeRootOf(underlying))) {
             return true;
         }
         String futuresRoot = Symbols.rootOfFuture(underlying);
         return (isNameOf(underlying, wanted.name()) || wanted.root().equals(futuresRoot))
                 && (ownRoot == null || futuresRoot != null || isNameOf(underlying, ownRoot));
+    }
+
+    /**
+     * The first word of a name may be anything, as in C-KO-70. A stock's roots begin with one of its names, as IBM1 does. An index's or
+     * a future's need not, and a future's may also be a stock's ticker.
+     */
+    private boolean mayBeRootOf(String symbol) {
+        Instrument underlying = directory.find(symbol);
+        Instrument named = directory.find(wanted.root());
+        if (underlying == null || underlying.kind() == Kind.FUTURE) {
+            return true;
+        } else if (named != null) {
+            return directory
+                    .at(Long.MAX_VALUE)
+                    .symbolOf(named.instrument())
+                    .equals(directory.at(Long.MAX_VALUE).symbolOf(symbol));
+        }
+        return underlying.kind() != Kind.STOCK
+                || Symbols.withoutPunctuation(wanted.root()).startsWith(Symbols.withoutPunctuation(symbol));
     }
 
     /** An option keeps its own name when its underlying's symbol changes. */
@@ -149,9 +194,11 @@ record OptionSearch(Description wanted, Directory directory) {
     }
 
     private static boolean isAdjusted(Instrument option) {
-        return Symbols.isOsi(option.instrument())
-                && option.deliverable() != null
-                && !option.deliverable().equals(option.exactMultiplier());
+        return Symbols.isOsi(option.instrument()) && !deliversItsMultiplier(option);
+    }
+
+    private static boolean deliversItsMultiplier(Instrument option) {
+        return option.deliverable() == null || option.deliverable().equals(option.exactMultiplier());
     }
 
     /** Whatever both the description and the definition state is the same. */

@@ -1,7 +1,13 @@
 package org.shortfall.model.naming;
 
+import java.time.LocalDate;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Stated;
+import org.shortfall.model.Times;
+import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
 
@@ -15,6 +21,42 @@ public final class OsiNames {
 
     public static boolean areResolvedIn(Layout kind) {
         return !NAMING.contains(kind);
+    }
+
+    /**
+     * The names as they stood at the time that the shard gives the row's trade or term. It is null unless a column other than {@code time}
+     * decides that.
+     */
+    public static @Nullable Directory ofItsTime(Layout kind, Fields row, Directory directory) {
+        if (row.has("fill_time")) {
+            return directory.at(row.timeNsOrNow("fill_time"));
+        } else if (kind != RowKind.INSTRUMENTS && row.has(Stated.COLUMN)) {
+            return directory.at(row.timeNsOrNow(Stated.COLUMN));
+        }
+        boolean goesByDate = kind == RowKind.EXECUTION_CORRECTIONS || (kind == RowKind.EXECUTIONS && !row.has("time"));
+        LocalDate date = goesByDate ? row.dateOrNull("trade_date") : null;
+        return date == null ? null : directory.at(row.undatedReportNs(date));
+    }
+
+    /**
+     * A correction has its trade's date and not its time, so it is refused if a split or an adjustment on that day decides which contract it means.
+     *
+     * @param read gives the row's instrument by these names
+     */
+    public static void requireOneMeaning(
+            Layout kind, Fields row, Directory directory, Function<Directory, String> read) {
+        LocalDate date = kind == RowKind.EXECUTION_CORRECTIONS ? row.dateOrNull("trade_date") : null;
+        if (date == null) {
+            return;
+        }
+        long startNs = date.toEpochDay() * Times.NS_PER_DAY;
+        String first = read.apply(directory.at(Math.min(startNs, row.nowNs())));
+        String last = read.apply(directory.at(startNs + Times.NS_PER_DAY - 1));
+        if (!first.replace(" ", "").equals(last.replace(" ", ""))) {
+            throw new InvalidInputException(
+                    "the contract was %s early on %s and %s late that day: give the name under which it is defined, or leave instrument empty"
+                            .formatted(first, date, last));
+        }
     }
 
     /** The name under which the option is defined. A name that fits no one option is kept, so its trade waits in suspense. */

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.legacy.TimesApart;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.ExecutionId;
@@ -34,7 +35,9 @@ record OtherSources(Sections state) {
             return;
         }
         List<Kept.Root> others = Stream.concat(
-                        namesakes(id, id.tradeDate().toEpochDay())
+                        Stream.concat(Stream.of(id), new TradeIds(state).underOtherNames(id).stream())
+                                .flatMap(
+                                        spelt -> namesakes(spelt, id.tradeDate().toEpochDay()))
                                 .flatMap(name -> Stream.ofNullable(state.reports.rootOf(name))),
                         onOtherDates(id, own.original().timeNs()).stream())
                 .toList();
@@ -103,8 +106,10 @@ record OtherSources(Sections state) {
                                 trade -> haveSameFigures(trade, other.original()) || haveSameFigures(trade, otherNow));
     }
 
-    private static boolean haveSameFigures(Trade one, Trade other) {
-        return one.instrument().equals(other.instrument())
+    private boolean haveSameFigures(Trade one, Trade other) {
+        InstrumentNames names = state.names.instruments();
+        return (one.instrument().equals(other.instrument())
+                        || (names.id(one) == names.id(other) && state.versions.has(RuleChange.TRADES_UNDER_ANY_NAME)))
                 && one.exactQuantity().equals(other.exactQuantity())
                 && one.price() == other.price();
     }

@@ -64,6 +64,7 @@ final class RowDetails {
     private final InstrumentTable instruments;
     private final Versions versions;
     private final KeptReports kept;
+    private final TradeIds tradeIds;
     private final Bookings bookings;
     private final RecordsApplier records;
     private final ExecutionKeys keys;
@@ -79,6 +80,7 @@ final class RowDetails {
     // By row: its keys, and the places of their names.
     private int[] aliasKeys = {};
     private int[] aliasNames = {};
+    private int[] lastAliasKeys = {};
     private int[] chargeKeys = {};
     private int[] chargeNames = {};
     /** By row, what {@link #areNew} found it to be charged, with each currency named. */
@@ -90,8 +92,15 @@ final class RowDetails {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
     private long fetched;
 
-    RowDetails(KeptReports kept, Bookings bookings, RecordsApplier records, ExecutionKeys keys, Awaited awaited) {
+    RowDetails(
+            KeptReports kept,
+            TradeIds tradeIds,
+            Bookings bookings,
+            RecordsApplier records,
+            ExecutionKeys keys,
+            Awaited awaited) {
         this.kept = kept;
+        this.tradeIds = tradeIds;
         tables = bookings.names;
         instruments = bookings.instruments;
         versions = bookings.versions;
@@ -108,6 +117,7 @@ final class RowDetails {
         if (rows.size > aliasKeys.length) {
             aliasKeys = new int[2 * rows.size];
             aliasNames = new int[aliasKeys.length];
+            lastAliasKeys = new int[aliasKeys.length];
             chargeKeys = new int[aliasKeys.length];
             chargeNames = new int[aliasKeys.length];
             toPay.addAll(Collections.nCopies(aliasKeys.length - toPay.size(), List.of()));
@@ -141,12 +151,12 @@ final class RowDetails {
 
     void addKeys(int row) {
         if (columns.details().hasTradeId(row)) {
-            byte[] instrument = instrumentOf(row).getBytes(UTF_8);
-            name(TRADE, columns.details().tradeIds(), row).raw(IN, 0, IN.length).raw(instrument, 0, instrument.length);
+            aliasKeys[row] = addAliasKey(row, instrumentOf(row));
             aliasNames[row] = keepName();
-            aliasKeys[row] = addKey(row, columns.isSell(row));
-            if (aliasKeys[row] != NO_KEY) {
-                keys.expectOtherSources(aliasKeys[row]);
+            lastAliasKeys[row] = aliasKeys[row];
+            List<String> synonyms = tables.instruments().synonyms(rows.spellings[row]);
+            for (int i = 0; i < synonyms.size(); i++) {
+                lastAliasKeys[row] = Math.max(lastAliasKeys[row], addAliasKey(row, synonyms.get(i)));
             }
         }
         if (columns.details().hasCharges(row)) {
@@ -160,6 +170,16 @@ final class RowDetails {
                     && columns.orders().length(row) > 0;
             chargeKeys[row] = hasAll ? first : NO_KEY;
         }
+    }
+
+    private int addAliasKey(int row, String instrument) {
+        byte[] bytes = instrument.getBytes(UTF_8);
+        name(TRADE, columns.details().tradeIds(), row).raw(IN, 0, IN.length).raw(bytes, 0, bytes.length);
+        int key = addKey(row, columns.isSell(row));
+        if (key != NO_KEY) {
+            keys.expectOtherSources(key);
+        }
+        return key;
     }
 
     /** For a new fill that is cleared: whether its details would only be saved. It changes no state. */
@@ -229,7 +249,10 @@ final class RowDetails {
         } catch (InvalidInputException e) {
             return Verdict.refused(String.valueOf(e.getMessage()));
         }
-        if (alias != null && kept.get(alias.id()) != null && kept.get(fill.id()) == null) {
+        if (alias != null
+                && (kept.get(alias.id()) != null
+                        || tradeIds.underOtherNames(alias.id()).stream().anyMatch(name -> kept.get(name) != null))
+                && kept.get(fill.id()) == null) {
             return Verdict.refused(OrderFill.FOLLOWS_EARLIER_REPORT);
         }
         Verdict verdict = records.take(fill, orderId);
@@ -250,8 +273,12 @@ final class RowDetails {
     }
 
     private boolean isAliasNew(int row) {
-        int key = aliasKeys[row];
-        return isPlain(key, aliasNames[row]) && keys.isFree(key) && !keys.isUnderOtherSource(key);
+        boolean isNew = isPlain(aliasKeys[row], aliasNames[row]);
+        // The keys of the TradeID under the instrument's other names follow its own.
+        for (int key = aliasKeys[row]; isNew && key <= lastAliasKeys[row]; key++) {
+            isNew = keys.isFree(key) && !keys.isUnderOtherSource(key);
+        }
+        return isNew;
     }
 
     private boolean areChargesNew(int row) {

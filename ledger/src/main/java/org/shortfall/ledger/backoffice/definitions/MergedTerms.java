@@ -1,9 +1,12 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -12,11 +15,14 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Reason.Cause;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.TermsDoubt;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Records;
 
 /**
  * When two names turn out to be one instrument, one name's terms stand. This flags the holders for each term that the other
@@ -28,8 +34,10 @@ public final class MergedTerms implements Section {
 
     private final Sections state;
 
-    /** It is null between inputs. */
+    /** These are null between inputs. */
     private @Nullable TermsDoubt news;
+
+    private @Nullable Input passedPrice;
 
     public MergedTerms(Sections state) {
         this.state = state;
@@ -44,14 +52,53 @@ public final class MergedTerms implements Section {
         Set<TermColumn> columns =
                 new Restatements(state).differences(state.instruments.given(one), state.instruments.given(other));
         columns.remove(TermColumn.PRICE);
+        if (state.versions.has(RuleChange.WHOLE_JOINS)) {
+            columns.remove(TermColumn.GOOD_UNTIL);
+        }
         return columns;
     }
 
     /** Comes just before one defined instrument is merged into another, whose terms stand. */
     void merge(int from, int into) {
-        if (state.propagation.isTaking()) {
-            return;
+        if (!state.propagation.isTaking()) {
+            if (state.versions.has(RuleChange.WHOLE_JOINS)) {
+                passLaterPrice(from, into);
+            }
+            doubtLostTerms(from, into);
         }
+    }
+
+    /** The same for an adjusted contract, whose mark the adjustment has converted. */
+    void mergeAdjusted(int from, int into) {
+        if (!state.propagation.isTaking()) {
+            doubtLostTerms(from, into);
+        }
+    }
+
+    /** An opening price and its {@code good_until} are one value, of which the later statement stands. */
+    private void passLaterPrice(int from, int into) {
+        TermTimes times = state.latestTerms.ofInstruments;
+        long statedNs = times.timeNs(from, TermColumn.PRICE);
+        Conversion split = state.adjustments.of(into).latestConversion();
+        if (statedNs > times.timeNs(into, TermColumn.PRICE)
+                && state.instruments.given(from).price() != 0
+                && !state.adjustments.has(from)
+                && (split == null || split.effectiveNs() <= statedNs)) {
+            Set<TermColumn> columns = EnumSet.of(TermColumn.PRICE, TermColumn.GOOD_UNTIL);
+            Instrument terms = state.instruments
+                    .given(from)
+                    .named(state.names.instruments().name(into));
+            InstrumentChange row =
+                    TermColumn.only(columns, InstrumentChange.of(terms)).statedAt(statedNs);
+            LatestTerms.Taken taken = state.latestTerms.take(
+                    row,
+                    Records.UNSTAMPED,
+                    rest -> new Definitions(state, state.met::add).change((InstrumentChange) rest));
+            passedPrice = taken.verdict().holds() ? taken.input() : null;
+        }
+    }
+
+    private void doubtLostTerms(int from, int into) {
         TermTimes times = state.latestTerms.ofInstruments;
         InstrumentChange lost = InstrumentChange.of(state.instruments.given(from));
         Set<TermColumn> differing = differences(from, into);
@@ -132,8 +179,13 @@ public final class MergedTerms implements Section {
     }
 
     /** What the other shards must hear of the input that has just been taken. */
-    public @Nullable TermsDoubt takeNews() {
-        TermsDoubt taken = news;
+    public List<Input> takeNews() {
+        if (news == null && passedPrice == null) {
+            return List.of();
+        }
+        List<Input> taken = Stream.<Input>concat(Stream.ofNullable(passedPrice), Stream.ofNullable(news))
+                .toList();
+        passedPrice = null;
         news = null;
         return taken;
     }

@@ -22,7 +22,6 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
-import org.shortfall.model.TermsDoubt;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.IncludedAction;
@@ -59,7 +58,7 @@ public final class Acceptance {
     public void add(Input input, Verdict verdict) {
         List<DisputedAction> disputes = state.disputes.takeNew();
         List<Dividend> completed = state.payer.takeCompleted();
-        TermsDoubt ofTerms = state.mergedTerms.takeNews();
+        List<Input> ofTerms = state.mergedTerms.takeNews();
         if (!toCarry) {
             return;
         }
@@ -78,9 +77,7 @@ public final class Acceptance {
             noteActionsIn(carried);
             inputs.add(carried);
         }
-        if (ofTerms != null) {
-            inputs.add(ofTerms);
-        }
+        inputs.addAll(ofTerms);
         inputs.addAll(disputes);
         inputs.addAll(completed);
         anyHolds |= carried != null || !disputes.isEmpty() || !completed.isEmpty();

@@ -20,6 +20,7 @@ import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.RevokeToken;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
@@ -126,6 +127,11 @@ public final class Propagation implements Section {
     /** Whether the present input's outcome was decided at another shard, so that nothing here may turn it down. */
     public boolean isTaking() {
         return taking != null;
+    }
+
+    /** False for a carried input whose deciding shard did not have the rule yet. Where shards must agree, this one then follows the old rule too. */
+    public boolean wasDecidedWith(RuleChange change) {
+        return taking == null || taking.version().has(change);
     }
 
     /** When another shard accepted the present input, or else the given time. */

@@ -6,9 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effects;
@@ -21,6 +25,7 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 
@@ -30,6 +35,7 @@ public final class Openings {
     private final NameTables names;
     private final Suspense suspense;
     private final Trades trades;
+    private final DatedNames datedNames;
     private final SuspectFills suspectFills;
     private final AlikeBooks alikeBooks;
     private final Effects effects;
@@ -40,6 +46,7 @@ public final class Openings {
         names = state.names;
         suspense = state.suspense;
         trades = new Trades(state, effects);
+        datedNames = new DatedNames(state);
         alikeBooks = new AlikeBooks(names.books());
         suspectFills = new SuspectFills(state);
         state.versions.onActivation(
@@ -55,7 +62,7 @@ public final class Openings {
     /** One that is saved here may still turn out to be a repeat or a conflict. */
     public Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
         state.loads.sawOpening(account, book, spelling);
-        int instrument = instrumentOf(account, spelling, state.progress.position());
+        int instrument = instrumentOf(account, book, spelling, millionths, state.progress.position());
         if (state.instruments.isIndex(instrument)) {
             return state.instruments.tradeRefusal(instrument);
         }
@@ -71,6 +78,10 @@ public final class Openings {
         }
         if (state.history.of(account).isReconciled()) {
             // A statement has given all that the account held, so no row can be new.
+            effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+            return Verdict.SAVED;
+        }
+        if (isInUnknownShares(account, spelling) && cameBeforeMerger(account, book, spelling, instrument, millionths)) {
             effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
             return Verdict.SAVED;
         }
@@ -91,6 +102,7 @@ public final class Openings {
                 return Verdict.SAVED;
             }
         }
+        doubtIfOfAnotherCompany(account, book, spelling, instrument, millionths);
         state.undated.openedWith(
                 account,
                 instrument,
@@ -103,12 +115,14 @@ public final class Openings {
         List<Integer> likeBooks = millionths != 0 && state.versions.has(RuleChange.OPENINGS_IN_LIKE_BOOKS)
                 ? alikeBooks.othersLike(book)
                 : List.of();
-        Need need = need(account, instrument);
+        Need need = need(account, spelling, instrument, millionths);
         if (need != null || (isStrict() && suspense.holdsFor(account))) {
             OpeningPosition opening = new OpeningPosition(
                     names.accounts().name(account),
                     names.books().name(book),
-                    names.instruments().nameAt(instrument, namesNs(account)),
+                    datedNames.targetOf(spelling, namesNs(account)) == instrument
+                            ? names.instruments().spellings().name(spelling)
+                            : names.instruments().nameAt(instrument, namesNs(account)),
                     new Quantity(millionths),
                     price);
             if (need != null) {
@@ -127,6 +141,7 @@ public final class Openings {
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
                 || !likeBooks.isEmpty()
+                || isBuyer(instrument)
                 || !names.instruments().formerOwners.of(spelling).isEmpty()
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
             effects.judged(
@@ -181,9 +196,9 @@ public final class Openings {
             }
             return;
         }
-        int instrument = instrumentOf(account, spelling, position);
         long millionths = opening.exactQuantity().millionths();
-        Need need = need(account, instrument);
+        int instrument = instrumentOf(account, book, spelling, millionths, position);
+        Need need = need(account, spelling, instrument, millionths);
         if (need != null
                 || state.instruments.isIndex(instrument)
                 || objectionToPrice(instrument, millionths, opening.price()) != null) {
@@ -214,11 +229,65 @@ public final class Openings {
         }
     }
 
-    /** An opening uses the names of its cut-off, or else those of its own position. */
-    private int instrumentOf(int account, int spelling, long position) {
-        return cutOffNs(account) == 0
+    /** An opening uses the names of its cut-off, or else those of its own position. A merged stock's row has a lot of its own, as the account may open with the buyer too. */
+    private int instrumentOf(int account, int book, int spelling, long millionths, long position) {
+        int meant = cutOffNs(account) == 0
                 ? names.instruments().meaningAtPosition(spelling, position)
                 : names.instruments().meaningAt(spelling, cutOffNs(account));
+        int target = spelling == meant ? Names.UNKNOWN : datedNames.targetOf(spelling, namesNs(account));
+        // Before version 7 such a row opened the buyer's lot, where its repeat must find it.
+        return target == Names.UNKNOWN
+                        || state.undated.datedRows.has(account, spelt(account, book, spelling, meant, millionths))
+                ? meant
+                : target;
+    }
+
+    /** With no cut-off, a merged stock's row may also be from either side of its buyer's actions. */
+    private boolean isInUnknownShares(int account, int spelling) {
+        return cutOffNs(account) == 0
+                ? datedNames.targetOf(spelling, Long.MAX_VALUE) != Names.UNKNOWN
+                : datedNames.isInUnknownShares(spelling, cutOffNs(account));
+    }
+
+    /** Whether such a row has been taken, and does not wait. */
+    private boolean cameBeforeMerger(int account, int book, int spelling, int target, long millionths) {
+        boolean hasCome = state.undated.holders.contains(target, account)
+                || state.undated.datedRows.has(account, Fingerprints.of(account, book, target, millionths, 0));
+        return hasCome
+                && state.accounts.isDefined(account)
+                && !suspense.holdsLike(new OpeningPosition(
+                        names.accounts().name(account),
+                        names.books().name(book),
+                        names.instruments().spellings().name(spelling),
+                        0));
+    }
+
+    private boolean isBuyer(int instrument) {
+        return names.instruments().formerOwners.isBuyer(instrument)
+                && state.versions.has(RuleChange.NAMES_KEEP_THEIR_COMPANY);
+    }
+
+    /** Two stocks that were joined with no type share one lot, so a row for the second looks like a repeat of the first's. */
+    private void doubtIfOfAnotherCompany(int account, int book, int spelling, int instrument, long millionths) {
+        if (cutOffNs(account) == 0
+                || millionths == 0
+                || !state.arrivals.mayHaveBeenTwo(instrument, cutOffNs(account))
+                || !state.versions.has(RuleChange.NAMES_KEEP_THEIR_COMPANY)) {
+            return;
+        }
+        DatedRows rows = state.undated.datedRows;
+        long asSpelt = spelt(account, book, spelling, instrument, millionths);
+        if (!rows.has(account, asSpelt)
+                && names.instruments().spellingsOf(instrument).stream()
+                        .anyMatch(other -> rows.has(account, spelt(account, book, other, instrument, millionths)))) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.UNCHECKED_REPEAT)
+                            .withInput(Phrase.of(Wording.OPENING))
+                            .withInstrument(names.instruments().name(instrument))
+                            .withDetail(Wording.OPENED_UNDER_TWO_NAMES));
+        }
+        rows.add(account, asSpelt);
     }
 
     /** A merged stock's name leads to its buyer, whatever the time. */
@@ -273,6 +342,7 @@ public final class Openings {
                         .filter(owner -> !wasOpenedByAnotherRow(account, book, spelling, owner, millionths))
                         .toList(),
                 state.versions.has(RuleChange.NAMES_HAVE_SPANS),
+                isBuyer(instrument),
                 trades.missedByOpening(position, cutOffNs(account), instrument, millionths));
     }
 
@@ -338,10 +408,12 @@ public final class Openings {
         return state.versions.has(RuleChange.STRICT_OPENINGS);
     }
 
-    private @Nullable Need need(int account, int instrument) {
+    private @Nullable Need need(int account, int spelling, int instrument, long millionths) {
         if (!state.accounts.isDefined(account)) {
             return Need.account(account);
         }
-        return state.instruments.isListed(instrument) ? null : Need.instrument(instrument);
+        return state.instruments.isListed(instrument) && (millionths == 0 || !isInUnknownShares(account, spelling))
+                ? null
+                : Need.instrument(instrument);
     }
 }

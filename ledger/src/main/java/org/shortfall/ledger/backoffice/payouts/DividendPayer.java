@@ -162,6 +162,42 @@ public final class DividendPayer {
         return true;
     }
 
+    /** Whether each dividend of one name is plainly either news to the other name, or a copy of that one's own. */
+    public boolean canPass(int from, int into) {
+        return dividends.of(from).stream()
+                .map(entry -> entry.dividend().exTimeNs())
+                .allMatch(exTimeNs -> {
+                    SortedMap<Long, Long> near = dividends.netNear(into, exTimeNs, TWINS_APART_NS);
+                    return near.isEmpty()
+                            ? !state.arrivals.hasMergedSince(into, exTimeNs)
+                            : near.equals(dividends.netNear(from, exTimeNs, TWINS_APART_NS));
+                });
+    }
+
+    /** Passes one name's dividends to the other just before their holdings are joined, and pays its holders those that have gone ex. */
+    public void pass(int from, int into, Consumer<Tick> marks) {
+        List<Entry> all = dividends.of(from);
+        long paidNs = dividends.latestPaidNs(from);
+        List<Entry> own = dividends.of(into);
+        for (Entry entry : all) {
+            Dividend dividend = entry.dividend();
+            dividends.remove(entry);
+            own.stream()
+                    .filter(twin -> twin.dividend().exTimeNs() == dividend.exTimeNs())
+                    .findFirst()
+                    .map(twin -> dividends.find(twin.dividend().id()))
+                    .ifPresentOrElse(
+                            twin -> {
+                                var _ = complete(twin, dividend);
+                            },
+                            () -> dividends.add(new Entry(into, dividend)));
+        }
+        if (paidNs != 0) {
+            payDue(paidNs, marks);
+            effects.toHolders(new BookEffect.PassedAccruals(from, into));
+        }
+    }
+
     /** The dividends that the input in hand has completed, though it was refused. */
     public List<Dividend> takeCompleted() {
         List<Dividend> taken = List.copyOf(completed);
@@ -198,7 +234,7 @@ public final class DividendPayer {
         } else if (state.arrivals.maySettleAfter(id, exTimeNs)) {
             return dividend.instrument() + " has been settled";
         } else if (state.arrivals.hasMergedSince(id, exTimeNs)
-                || state.names.instruments().isOfBoughtStock(dividend.instrument())) {
+                || state.names.instruments().isOfBoughtStock(dividend.instrument(), exTimeNs)) {
             return dividend.instrument() + " has been in a merger";
         }
         return null;

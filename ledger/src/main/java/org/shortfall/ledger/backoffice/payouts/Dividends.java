@@ -230,6 +230,28 @@ public final class Dividends implements Section {
         return isPaid;
     }
 
+    /** Earliest first. */
+    List<Entry> of(int instrument) {
+        return List.copyOf(byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()));
+    }
+
+    /** For each dividend of an instrument that has turned out to be another. */
+    void remove(Entry entry) {
+        forget(entry);
+        toCome.remove(entry);
+        announceNext();
+        if (paid.remove(entry)) {
+            paidByInstrument.remove(entry.instrument);
+            totals.remove(entry.instrument);
+            payers = null;
+            paidChanged(entry);
+            // A restored replica works this out from those that are left.
+            longestWaitNs = paid.stream()
+                    .mapToLong(each -> each.dividend.payTimeNs() - each.dividend.exTimeNs())
+                    .reduce(0, Math::max);
+        }
+    }
+
     /** For one that was due and can't be paid. */
     void forget(Entry entry) {
         byId.remove(entry.dividend.id());

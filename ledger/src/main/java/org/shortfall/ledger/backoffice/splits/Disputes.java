@@ -227,6 +227,20 @@ public final class Disputes implements Section {
         };
     }
 
+    /** An action is refused, as it may be this instrument's or another's. */
+    public void mayBeOf(int id, Input action) {
+        raise(id, action, false);
+    }
+
+    /** Two names have turned out to be one instrument, so an action that either lacks concerns all who have held it. */
+    public void joined(int from, int into) {
+        Reason.Cause cause = Reason.Cause.DISPUTED_ACTION;
+        if (state.doubts.isOnInstrument(from, cause)) {
+            awaited.computeIfAbsent(into, _ -> new TreeSet<>()).addAll(awaited.getOrDefault(from, new TreeSet<>()));
+            state.doubts.raiseOnAllWhoHaveHeld(into, cause, state.doubts.onInstruments.detail(from, cause));
+        }
+    }
+
     private void raise(int id, Input action, boolean isCorrection) {
         raise(id, describe(id, action, isCorrection));
     }

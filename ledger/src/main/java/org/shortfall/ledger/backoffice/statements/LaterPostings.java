@@ -178,7 +178,7 @@ public final class LaterPostings implements PostingSink {
 
     /** Whether the stock has bought or been bought since the cut-off. */
     public boolean hasMerged(int instrument) {
-        return names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs);
+        return names.hasBoughtSince(names.survivor(instrument), cutOffNs);
     }
 
     /** Whether a merger, a change of terms or an amendment across an action may have left a difference in what {@link #undo} made of the account. */

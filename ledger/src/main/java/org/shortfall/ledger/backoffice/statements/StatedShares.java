@@ -107,7 +107,7 @@ public record StatedShares(Sections state) {
         InstrumentNames names = state.names.instruments();
         int survivor = names.survivor(instrument);
         long fromNs = Math.max(afterNs, state.history.of(account).openedNs());
-        Stream<Integer> payers = names.formerOwners.hasBoughtSince(survivor, fromNs)
+        Stream<Integer> payers = names.hasBoughtSince(survivor, fromNs)
                 ? state.dividends.payers().keySet().stream()
                         .filter(id -> names.survivor(id) == survivor)
                         .sorted()

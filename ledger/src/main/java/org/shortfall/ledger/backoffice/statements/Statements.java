@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -234,7 +235,11 @@ public final class Statements {
             throw new InvalidInputException(Validator.anIndex(line.instrument()));
         }
         InstrumentNames names = state.names.instruments();
-        if (names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs)) {
+        if (new DatedNames(state).isInUnknownShares(names.spellings().id(line.instrument()), cutOffNs)) {
+            throw new InvalidInputException("%s has been merged into %s: state the holding in that stock's shares"
+                    .formatted(line.instrument(), names.name(instrument)));
+        }
+        if (names.hasBoughtSince(names.survivor(instrument), cutOffNs)) {
             throw new InvalidInputException(line.instrument()
                     + " has been in a merger since the cut-off, so its break can't be trusted: use a later statement");
         }
