@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
@@ -18,8 +19,8 @@ import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.node.Node;
-import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Growth;
 import org.shortfall.provision.Provisioner;
@@ -67,7 +68,7 @@ final class ReshardCommand extends Subcommand {
                         "every node must be serving, as accounts that move would wait for all three sites: see 'shortfall status'");
             }
         }
-        if (answering.stream().anyMatch(ReshardCommand::isRecovering)) {
+        if (!running.isEmpty() && hasOpenRecovery(present)) {
             throw new InvalidInputException(
                     "a shard's recovery is still open, and a shard that it forked now could not begin without an operator: finish it with 'shortfall dismiss --gap recovery'");
         }
@@ -103,9 +104,20 @@ final class ReshardCommand extends Subcommand {
         }
     }
 
-    private static boolean isRecovering(NodeReport report) {
-        NodeStatus status = report.status();
-        return status != null && status.gauges().getOrDefault("open_recovery", 0L) > 0;
+    /**
+     * A follower's status can lag behind a dismissal that has been acknowledged, but a confirmed read can't. Every reply says whether its
+     * shard is recovering, so this asks for nothing else.
+     */
+    private static boolean hasOpenRecovery(ClusterFolder folder) {
+        try (ShortfallClient client = ClientOption.connect(folder)) {
+            return client
+                    .queryEveryShard(new Query.Terms(List.of()), Consistency.CONFIRMED)
+                    .join()
+                    .behind()
+                    .values()
+                    .stream()
+                    .anyMatch(reason -> reason.cause() == Reason.Cause.RECOVERED);
+        }
     }
 
     private static List<NodeReport> answeringNodes(ClusterFolder folder) {

@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -63,6 +65,8 @@ class MonthIT {
     /** Room for a day's contracts to have rested longer, and for the stream's history and the receipts to grow. */
     private static final long MOST_GROWTH_BYTES = 4 << 20;
 
+    private static final long MOST_BYTES_BETWEEN_READINGS = 32 << 10;
+
     private final LocalDate first = LocalDate.now(ZoneOffset.UTC).minusDays(SETTLING_DAYS + MONTH);
     private long sent;
 
@@ -76,11 +80,11 @@ class MonthIT {
             client.submit(new Account("before", Method.RULES, BigDecimal.ZERO)).join();
             fillBuffers(client);
             IntStream.range(0, SETTLING_DAYS).forEach(day -> live(client, day));
-            List<Long> before = liveBytes(cluster);
+            List<Long> before = bytesAtRest(cluster, client, folder);
 
             IntStream.range(SETTLING_DAYS, SETTLING_DAYS + MONTH).forEach(day -> live(client, day));
 
-            List<Long> after = liveBytes(cluster);
+            List<Long> after = bytesAtRest(cluster, client, folder);
             for (int node = 0; node < before.size(); node++) {
                 assertThat(after.get(node)).isLessThan(before.get(node) + MOST_GROWTH_BYTES);
             }
@@ -159,6 +163,41 @@ class MonthIT {
 
     private static void submit(ShortfallClient client, int count, IntFunction<Input> input) {
         client.submitAll(IntStream.range(0, count).mapToObj(input).toList()).join();
+    }
+
+    /**
+     * An input is acknowledged before the workers have booked it, and a snapshot or a merge that it starts holds megabytes until its
+     * file is whole. A reading therefore counts only when no file is being written, and the reading before it agrees.
+     */
+    private static List<Long> bytesAtRest(LocalCluster cluster, ShortfallClient client, Path folder)
+            throws IOException {
+        List<Long> last = liveBytes(cluster);
+        while (true) {
+            // A worker gives back what a burst needed once an epoch has passed with no row for it.
+            for (int epoch = 0; epoch < 2; epoch++) {
+                client.submit(new Tick("ACME", 52 * Decimals.ONE, Clock.SYSTEM.wallNs()))
+                        .join();
+            }
+            boolean wasWriting = hasPendingFile(folder.toFile());
+            List<Long> earlier = last;
+            List<Long> now = liveBytes(cluster);
+            if (!wasWriting
+                    && !hasPendingFile(folder.toFile())
+                    && IntStream.range(0, now.size())
+                            .allMatch(node ->
+                                    Math.abs(now.get(node) - earlier.get(node)) < MOST_BYTES_BETWEEN_READINGS)) {
+                System.out.println("Live bytes at rest: " + now);
+                return now;
+            }
+            last = now;
+        }
+    }
+
+    private static boolean hasPendingFile(File file) {
+        File[] within = file.listFiles();
+        return within == null
+                ? file.getName().endsWith(".tmp")
+                : Arrays.stream(within).anyMatch(MonthIT::hasPendingFile);
     }
 
     private static List<Long> liveBytes(LocalCluster cluster) throws IOException {

@@ -122,14 +122,15 @@ class WitnessesIT {
             cluster.awaitUp();
             assertThat(cluster.exported("a")).isEqualTo(saved);
             assertThat(cluster.output("get", "A0", "--json")).contains("recovered");
+            assertThat(cluster.run("reshard", "--shards", 2).err()).contains("recovery is still open");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "nothing was lost");
+
+            cluster.output("reshard", "--shards", 2);
+            cluster.up();
             for (String site : UpCluster.SITES) {
                 assertThat(cluster.output("get", "A0", "--json", "--site", site))
                         .doesNotContain("recovered");
             }
-
-            cluster.output("reshard", "--shards", 2);
-            cluster.up();
             assertThat(cluster.exported("b")).containsExactlyInAnyOrderElementsOf(saved);
             assertThat(cluster.output("status")).containsPattern("c2-w2 +c +2 +witness[- ]+voting");
         }

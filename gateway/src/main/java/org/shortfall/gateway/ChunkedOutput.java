@@ -17,6 +17,7 @@ final class ChunkedOutput extends OutputStream {
     private final Channel channel;
     private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
     private LongSupplier deadlineNs = System::nanoTime;
+    private long piecesSent;
 
     ChunkedOutput(Channel channel) {
         this.channel = channel;
@@ -25,6 +26,10 @@ final class ChunkedOutput extends OutputStream {
     /** It is asked as each piece is sent. Writing fails if the reader has not taken the piece by then. */
     void setDeadline(LongSupplier ns) {
         deadlineNs = ns;
+    }
+
+    long piecesSent() {
+        return piecesSent;
     }
 
     @Override
@@ -46,6 +51,7 @@ final class ChunkedOutput extends OutputStream {
         ChannelFuture written =
                 channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece.toByteArray())));
         piece.reset();
+        piecesSent++;
         if (!written.awaitUninterruptibly(Math.max(0, leftNs), TimeUnit.NANOSECONDS) || !written.isSuccess()) {
             throw new IOException("the reader did not keep up");
         }

@@ -113,7 +113,8 @@ final class EventSubscriber implements StreamListener {
     private void send(Queued next) throws IOException {
         SharedEvents.Held held = next.held;
         boolean isList = held.event() instanceof StreamEvent.Listed;
-        out.setDeadline(isList ? this::deadlineInListNs : () -> deadlineNs(next));
+        long piecesBefore = out.piecesSent();
+        out.setDeadline(isList ? () -> deadlineInListNs(out.piecesSent() > piecesBefore) : () -> deadlineNs(next));
         encoder.encode(held.event(), held.texts(), () -> HttpReply.msSince(held.agedAtNs()));
         out.send();
         if (isList) {
@@ -125,12 +126,12 @@ final class EventSubscriber implements StreamListener {
         return event.atNs + Math.max(0, listSentNs - event.atNs) + TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS);
     }
 
-    /** A token that is revoked meanwhile ends the list with no farewell, which would complete half an event. */
-    private long deadlineInListNs() {
+    /** A revoked token ends the list. Once part of it has gone, no error can follow, as that would complete half an event. */
+    private long deadlineInListNs(boolean isPartlySent) {
         try {
             call.requireAccess();
         } catch (HttpFailure refusal) {
-            throw new UncheckedIOException(new IOException(refusal));
+            throw isPartlySent ? new UncheckedIOException(new IOException(refusal)) : refusal;
         }
         return System.nanoTime() + MAX_PAUSE_IN_LIST_NS;
     }

@@ -38,6 +38,7 @@ final class ReadEndpoints {
     private final ShortfallClient firmWide;
     private final int ownShard;
     private final Semaphore costlyCalls = new Semaphore(MAX_COSTLY_CALLS);
+    private final Semaphore exports = new Semaphore(MAX_COSTLY_CALLS);
     private final Semaphore longPages = new Semaphore(MAX_COSTLY_CALLS, true);
 
     ReadEndpoints(ShortfallClient firmWide, int ownShard) {
@@ -55,13 +56,19 @@ final class ReadEndpoints {
                 HttpRoute.get(
                         "/v1/accounts/{account}/activity", call -> costly(() -> activity(call)), "from", "to", "limit"),
                 HttpRoute.read(HttpMethod.POST, "/v1/stress", call -> costly(() -> stress(call)), "limit"),
-                HttpRoute.get("/v1/instruments/{instrument}/exposure", call -> costly(() -> exposure(call)), "limit"),
+                HttpRoute.get(
+                        "/v1/instruments/{instrument}/exposure", call -> exporting(() -> exposure(call)), "limit"),
                 HttpRoute.get("/v1/actions", this::actions),
                 HttpRoute.get("/v1/doubts", paged(this::doubts), "limit", "holders"),
                 HttpRoute.get("/v1/suspense", paged(this::suspense), "limit"),
                 HttpRoute.get("/v1/shortfalls", paged(this::shortfalls), "offset", "limit", "within"),
-                HttpRoute.get("/v1/export", call -> costly(() -> export(call)), "at"),
-                HttpRoute.get("/v1/instruments", call -> costly(() -> instruments(call))));
+                HttpRoute.get(
+                        "/v1/export",
+                        call -> call.parameter("at") == null
+                                ? exporting(() -> export(call))
+                                : costly(() -> export(call)),
+                        "at"),
+                HttpRoute.get("/v1/instruments", call -> exporting(() -> instruments(call))));
     }
 
     private CompletableFuture<HttpReply> accountNames(HttpCall call) {
@@ -266,12 +273,22 @@ final class ReadEndpoints {
         return Math.max(rows, call.whole("holders", 0, MAX_LIMIT)) > SHORT_PAGE;
     }
 
-    /** These read the whole book or the disk. Each keeps its turn until its reply is encoded. */
+    /** For calls that queue on a node's history thread, where each may take seconds even after its caller has given up. */
     CompletableFuture<HttpReply> costly(Supplier<CompletableFuture<HttpReply>> start) {
-        if (!costlyCalls.tryAcquire()) {
-            throw HttpFailure.busy("this node is already working on " + MAX_COSTLY_CALLS + " exports or audits");
+        return unlessBusy(costlyCalls, "stresses, statements or questions about the past", start);
+    }
+
+    /** For calls that read the whole book as it is now. They have their own turns, so that slow replays can't keep them out. */
+    CompletableFuture<HttpReply> exporting(Supplier<CompletableFuture<HttpReply>> start) {
+        return unlessBusy(exports, "exports", start);
+    }
+
+    private static CompletableFuture<HttpReply> unlessBusy(
+            Semaphore turns, String calls, Supplier<CompletableFuture<HttpReply>> start) {
+        if (!turns.tryAcquire()) {
+            throw HttpFailure.busy("this node is already working on " + MAX_COSTLY_CALLS + " " + calls);
         }
-        return untilEncoded(costlyCalls, start);
+        return untilEncoded(turns, start);
     }
 
     private static CompletableFuture<HttpReply> untilEncoded(

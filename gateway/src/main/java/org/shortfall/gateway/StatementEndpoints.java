@@ -66,7 +66,7 @@ record StatementEndpoints(
             Function<AccountStatement, Stream<List<@Nullable Object>>> rows) {
         return HttpRoute.get(
                 path,
-                call -> reads.costly(() -> call.view(ownSite)
+                call -> reads.exporting(() -> call.view(ownSite)
                         .queryEveryShard(Query.Holdings.ALL, call.consistency())
                         .thenApply(seen -> {
                             // There may be millions, so each row is made only as it is encoded.

@@ -43,21 +43,30 @@ class ManyListsTest {
 
     @Test
     void theListOfAllDoubtsDoesNotWaitBehindAQuestionAboutThePast() {
+        assertPassesAReplay(new Query.Doubts(10, 10, null));
+    }
+
+    @Test
+    void anExportOfPositionsDoesNotWaitBehindAQuestionAboutThePast() {
+        assertPassesAReplay(Query.Holdings.ALL);
+    }
+
+    private static void assertPassesAReplay(Query<?> query) {
         Scenario.play(1, s -> {
             Machine machine = s.simulation.machines.getFirst();
             machine.replayDelayNs = 1000 * Timeline.MS;
             List<String> answered = new ArrayList<>();
+
             machine.call(service -> {
                 service.query(
                         new Query.ExportAt(1),
                         Gate.after(1),
                         Reply.of(_ -> answered.add("past"), _ -> answered.add("past")));
-                service.query(
-                        new Query.Doubts(10, 10, null), Gate.after(1), Reply.of(_ -> answered.add("doubts"), _ -> {}));
+                service.query(query, Gate.after(1), Reply.of(_ -> answered.add("present"), _ -> {}));
             });
             s.run(500);
 
-            assertThat(answered).containsExactly("doubts");
+            assertThat(answered).containsExactly("present");
             machine.replayDelayNs = 0;
         });
     }

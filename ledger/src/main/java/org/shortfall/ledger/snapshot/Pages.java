@@ -1,5 +1,6 @@
 package org.shortfall.ledger.snapshot;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,10 @@ public final class Pages {
     private long[][] pages = new long[0][];
     private byte[] holders = new byte[0];
     private final List<long[]> onlyLent = new ArrayList<>();
-    private final List<long[]> spare = new ArrayList<>();
+
+    /** These only save work, so a collection of the old generation may take them. A young collection leaves them. */
+    private final List<WeakReference<long[]>> spare = new ArrayList<>();
+
     private int loans;
 
     // How many pages were copied during the present loan, and during each of the two before it.
@@ -75,7 +79,7 @@ public final class Pages {
             lastCopies = copies;
             copies = 0;
             spare.clear();
-            spare.addAll(onlyLent.subList(0, kept));
+            onlyLent.subList(0, kept).forEach(page -> spare.add(new WeakReference<>(page)));
             onlyLent.clear();
         }
     }
@@ -85,6 +89,16 @@ public final class Pages {
         copy.pages = pages.clone();
         copy.holders = new byte[pages.length];
         return copy;
+    }
+
+    private long[] unusedPage() {
+        while (!spare.isEmpty()) {
+            long[] page = spare.removeLast().get();
+            if (page != null) {
+                return page;
+            }
+        }
+        return new long[blank.length];
     }
 
     private void own(int page) {
@@ -97,7 +111,7 @@ public final class Pages {
         if (holders[page] == KEPT_BY_COPY || loans > 0) {
             copies += loans > 0 ? 1 : 0;
             long[] old = pages[page];
-            pages[page] = spare.isEmpty() ? new long[old.length] : spare.removeLast();
+            pages[page] = unusedPage();
             System.arraycopy(old, 0, pages[page], 0, old.length);
             if (holders[page] == LENT) {
                 onlyLent.add(old);

@@ -38,6 +38,7 @@ final class Slab {
     private int[] blocks = {};
     private int top;
     private long wordsInUse;
+    private long wordsInHoles;
 
     Slab(NetIndex index, Keys keys) {
         this.index = index;
@@ -115,6 +116,11 @@ final class Slab {
         words[indexOf(place)] = 0;
         holes.addLong(place);
         holes.addLong(width);
+        wordsInHoles += width;
+    }
+
+    long wordsInHoles() {
+        return wordsInHoles;
     }
 
     /** Moves its block's last entry into each hole. */
@@ -123,6 +129,7 @@ final class Slab {
             closeHoles(from, Math.min(holes.size(), from + 2 * HOLES_TOGETHER));
         }
         holes.clear();
+        wordsInHoles = 0;
     }
 
     private void closeHoles(int from, int to) {

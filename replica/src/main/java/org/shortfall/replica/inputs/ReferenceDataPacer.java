@@ -111,12 +111,14 @@ public final class ReferenceDataPacer {
             seenFillBatches = committedFillBatches.getAsLong();
             lastFillNs = nowNs;
         }
-        for (Line line : List.copyOf(lines.values())) {
-            Call paced = line.paced;
-            if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.endsAtNs >= 0)) {
-                line.paced = null;
-                send(paced.connection(), isTrading());
-            }
+        List.copyOf(lines.values()).forEach(this::sendNextIfDue);
+    }
+
+    private void sendNextIfDue(Line line) {
+        Call paced = line.paced;
+        if (paced != null && (paced.isWithdrawn().getAsBoolean() || nowNs - line.endsAtNs >= 0)) {
+            line.paced = null;
+            send(paced.connection(), isTrading());
         }
     }
 
@@ -138,6 +140,7 @@ public final class ReferenceDataPacer {
         Line line = lines.get(call.connection());
         if (line != null && call.equals(line.paced)) {
             line.endsAtNs = nowNs + Math.min(2 * (nowNs - line.sentAtNs - Timing.ROUND_NS), Timing.BACKLOG_AGE_NS);
+            sendNextIfDue(line);
         }
     }
 

@@ -43,7 +43,6 @@ class ReferenceDataPacerTest {
         assertSent(1L, 5L, 6L, 7L);
 
         sent.getFirst().reply().fail(Failure.invalid("refused"));
-        trade(1);
 
         assertSent(1L, 5L, 6L, 7L, 2L, 3L);
     }
