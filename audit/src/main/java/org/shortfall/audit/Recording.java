@@ -45,7 +45,7 @@ record Recording(Runnable checkpoint) {
         LogFold fold =
                 new LogFold(snapshot == null ? 0 : snapshot.index(), snapshot == null ? 0 : snapshot.term(), entry -> {
                     if (replay.admits(entry.index())) {
-                        InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body()));
+                        apply(entry, state);
                         afterEntry.accept(entry);
                     }
                 });
@@ -63,7 +63,11 @@ record Recording(Runnable checkpoint) {
         return fold.damaged();
     }
 
-    /** Restores only the first chunks of a snapshot, and closes it. */
+    static void apply(Entry entry, ShardState state) {
+InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body()));
+}
+
+/** Restores only the first chunks of a snapshot, and closes it. */
     static void restoreWhile(InputStream snapshot, ShardState state, Predicate<ShardState> goesOn) {
         try (snapshot) {
             for (byte[] chunk; goesOn.test(state) && (chunk = SnapshotChunks.read(snapshot)) != null; ) {

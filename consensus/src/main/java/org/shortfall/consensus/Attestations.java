@@ -19,6 +19,7 @@ final class Attestations {
     private final Voter voter;
     private final Standing standing;
     private final Roles roles;
+private final Standstill standstill;
 
     /** The operator has vouched only for the disks under these boots. */
     private final Set<Long> witnessBoots = new HashSet<>();
@@ -27,7 +28,8 @@ final class Attestations {
     private long passedOnAt = AwakeClock.NEVER;
     private @Nullable Attestation taken;
 
-    Attestations(Voter voter, Roles roles) {
+    Attestations(Voter voter, Roles roles, Standstill standstill) {
+this.standstill = standstill;
         this.voter = voter;
         this.standing = voter.standing();
         this.roles = roles;
@@ -37,6 +39,7 @@ final class Attestations {
         return !standing.verified()
                 || voter.partnership().missingPartner() != Sequencer.NOBODY
                 || roles.sites().missesPairedSite()
+|| standstill.isInDoubt()
                 || (roles.leader() == Sequencer.NOBODY && hasWitnessThatIs(Trust.UNVERIFIED))
                 || needsDamagedWitness();
     }
@@ -79,6 +82,7 @@ final class Attestations {
     }
 
     private void apply() {
+standstill.end();
         if (!standing.verified()) {
             voter.fencing().onAttested();
             standing.fixFloor();

@@ -26,10 +26,12 @@ final class AwakeClock {
         realNs = nowNs;
     }
 
-    void advanceTo(long nowNs) {
+    /** Returns the real time since the last call. */
+long advanceTo(long nowNs) {
         long stepNs = Math.max(0, nowNs - realNs);
         realNs += stepNs;
         awakeNs += Math.min(stepNs, Math.max(HEARTBEAT_NS, wakeAtNs - awakeNs) + LATENESS_NS);
+return stepNs;
     }
 
     long now() {

@@ -92,7 +92,10 @@ final class DiskLog {
         return writeNumber <= durableWrite;
     }
 
-    long durableIndex() {
+    long lastWrite() { return lastWrite;
+}
+
+long durableIndex() {
         return durableIndex;
     }
 

@@ -38,6 +38,7 @@ final class Following {
 
     private History history;
     private long matchIndex;
+private long leaderBaseIndex;
     private long leaderCommitIndex;
     private long leaderDurableIndex;
     private long barrierIndex = Long.MAX_VALUE;
@@ -46,6 +47,7 @@ final class Following {
     private boolean provenInTerm;
     private boolean ackOwed;
     private boolean pollOwed;
+private boolean copyOwed;
     private long ackedDurableIndex;
     private long ackedGapEnd;
 
@@ -102,9 +104,7 @@ final class Following {
             }
             case Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case SnapshotOffer offer -> {
-                // A later start for its log is what gives a full witness room.
-                boolean takesOffers = !standing.isPaused() || voter.isWitness();
-                if (takesOffers && (matchIndex < offer.baseIndex() || fetch.wantsLater())) {
+                if (!standing.isPaused() && (matchIndex < offer.baseIndex() || fetch.wantsLater())) {
                     takeOffer(offer);
                 }
             }
@@ -123,8 +123,10 @@ final class Following {
 
     void advance() {
         matchIndex = Math.max(matchIndex, log.commitIndex());
-        if (!fetch.installing()) {
+        standing.setOutOfReach(matchIndex < leaderBaseIndex);
+if (!fetch.installing()) {
             takeEntries();
+copyFromWitnesses();
             verifyIfPastBarrier();
             commit();
         }
@@ -155,11 +157,13 @@ final class Following {
 
     private void takeOffer(SnapshotOffer offer) {
         if (Quorum.isWitness(voter.self())) {
-            Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
+            leaderBaseIndex = offer.baseIndex();
+Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
             if (start.index() >= offer.baseIndex()) {
                 fetch.onOffer(leader, start);
             } else {
-                // The next checkpoint may never be committed without this witness.
+                copyOwed = true;
+// The next checkpoint may never be committed without this witness.
                 voter.links().stream()
                         .filter(link -> !Quorum.isWitness(link.peer()))
                         .forEach(link -> link.send(new SnapshotWanted(offer.baseIndex() - 1)));
@@ -176,7 +180,24 @@ final class Following {
         }
     }
 
-    private void onAppend(Append append) {
+    /** While fewer than two sites have whole snapshots, a witness may skip no entry that the other witnesses still keep. */
+private void copyFromWitnesses() {
+if (copyOwed && matchIndex < leaderBaseIndex && hasRoom() && !fetch.entries().isBusy()
+&& log.bytesBetween(durableIndex(), matchIndex) < voter.settings().windowBytes()) {
+copyOwed = false;
+long term = standing.term();
+fetch.entries().begin(matchIndex, result -> {
+if (result.entries() != null) {
+early.add(result.entries());
+copyOwed = true;
+} else if (result.earliestStart() != null && standing.term() == term) {
+fetch.onOffer(leader, result.earliestStart());
+}
+});
+}
+}
+
+private void onAppend(Append append) {
         leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
         ackOwed |= append.entries().isEmpty();
         pass = Math.max(pass, append.pass());
@@ -191,6 +212,10 @@ final class Following {
     private void onHeartbeat(Heartbeat heartbeat) {
         onNotice(heartbeat.notice());
         barrierIndex = heartbeat.barrierIndex();
+if (voter.isWitness() && standing.isPaused()) {
+// A later start for its log is what gives a full witness room.
+fetch.onOffer(leader, snapshots.ofReplicas().reachedAtTwoSites());
+}
         if (heartbeat.echoedStamp() > 0) {
             provenInTerm = true;
             voter.reads().onProof(heartbeat.echoedStamp(), heartbeat.readIndex());

@@ -27,7 +27,13 @@ final class Link {
      */
     private static final long ALL_URGENT_FOR_NS = 250 * MS;
 
-    private final int peer;
+    /**
+ * The high half of every nonce, by which a peer knows that this boot reads {@link Steps} and serves {@link StoredEntries}. A release that
+ * does neither echoes a nonce unread, and would refuse a greeting with one more field.
+ */
+private static final long NONCE_MARK = 0x53746570L;
+
+private final int peer;
     private final long ownBoot;
     private final Host host;
     private final AwakeClock clock;
@@ -43,9 +49,12 @@ final class Link {
     private long ownNonce;
     private long peerBoot;
     private long peerNonce;
+private boolean peerIsMarked;
+private long peerSteps;
     private Trust peerTrust = Trust.UNVERIFIED;
     private long heardAt = AwakeClock.NEVER;
-    private long greetedAt = AwakeClock.NEVER;
+    private long offeredVoteAt = AwakeClock.NEVER;
+private long greetedAt = AwakeClock.NEVER;
     private boolean peerAble;
     private boolean isOwedVouchingStep;
     private boolean wasMetBeforeFencing;
@@ -73,7 +82,7 @@ final class Link {
         this.partnership = partnership;
         this.fencing = fencing;
         this.random = random;
-        this.ownNonce = random.nextLong();
+        renewNonce();
     }
 
     int peer() {
@@ -129,7 +138,9 @@ final class Link {
     }
 
     private void send(Message message, long term, boolean urgent) {
-        host.send(peer, new Envelope(outgoingId(), term, message).encode(), urgent);
+        // Heartbeats are most of an idle link's traffic, and each entry or greeting has the counts.
+Steps steps = peerIsMarked && !(message instanceof Message.Heartbeat) ? new Steps(ownSteps(), peerSteps) : null;
+host.send(peer, new Envelope(outgoingId(), term, steps, message).encode(), urgent);
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -141,7 +152,7 @@ final class Link {
             return false;
         }
         peerNonce = hello.nonce();
-        boolean isNew = hello.boot() != peerBoot && hello.echoedNonce() == ownNonce;
+        boolean isNew = hello.boot() != peerBoot && isEchoedBy(hello);
         if (isNew) {
             meet(hello);
         }
@@ -159,8 +170,32 @@ final class Link {
         peerAble = false;
         isOwedVouchingStep = true;
         wasMetBeforeFencing = !fencing.isOn();
-        ownNonce = random.nextLong();
-    }
+peerIsMarked = hello.nonce() >>> Integer.SIZE == NONCE_MARK;
+peerSteps = 0;
+renewNonce();
+}
+
+boolean servesStoredEntries() {
+return Quorum.isWitness(peer) && peerIsMarked && audible() && peerTrust == Trust.VERIFIED;
+}
+
+void renewNonce() {
+ownNonce = NONCE_MARK << Integer.SIZE | random.nextLong() >>> Integer.SIZE;
+}
+
+/** Whether the sender has taken a greeting of this boot's since the nonce was last renewed. */
+boolean isEchoedBy(Hello hello) {
+return hello.echoedNonce() == ownNonce;
+}
+
+boolean hasSeenThisBootFurtherOn(Envelope envelope) {
+Steps steps = envelope.steps();
+return steps != null && steps.ofRecipient() > ownSteps() && envelope.linkId() == linkId(peerBoot, ownBoot);
+}
+
+private long ownSteps() {
+return disk.lastWrite() + partnership.serial();
+}
 
     /**
      * A boot that this one has never met, and that has heard this node all the same, heard an earlier boot of it. So it ran before the peer's
@@ -182,7 +217,13 @@ final class Link {
             // holds a promise that binds this boot.
             return false;
         }
-        heardAt = clock.now();
+        if (envelope.steps() != null) {
+peerSteps = Math.max(peerSteps, envelope.steps().ofSender());
+}
+if (envelope.message() instanceof Message.PreVote preVote) {
+offeredVoteAt = preVote.standing() ? clock.now() : AwakeClock.NEVER;
+}
+heardAt = clock.now();
         inTouchAtUpNs = peerAble ? clock.upNs() : inTouchAtUpNs;
         return true;
     }
@@ -236,7 +277,7 @@ final class Link {
     }
 
     private boolean isAble() {
-        return audible() && !disk.stalled() && !standing.isFullWitness();
+        return audible() && !disk.stalled() && !standing.isWitnessThatCannotStore();
     }
 
     /** Whether the peer could be part of a majority with this node: each hears the other, and its disk works. */
@@ -244,7 +285,12 @@ final class Link {
         return peerAble && audible();
     }
 
-    boolean isVerifiedAndInTouch() {
+    /** Whether the peer could vote for this node. A witness that can store no more entries still can. */
+boolean mayVote() {
+return inTouch() || clock.since(offeredVoteAt) < AUDIBLE_FOR_NS;
+}
+
+boolean isVerifiedAndInTouch() {
         return inTouch() && peerTrust == Trust.VERIFIED;
     }
 

@@ -61,7 +61,12 @@ final class Partnership {
         return partner;
     }
 
-    /** Whether each of a pair holds the other's promise. Only then may either restart. */
+    /** How many offers and withdrawals this boot has made. */
+long serial() {
+return serial;
+}
+
+/** Whether each of a pair holds the other's promise. Only then may either restart. */
     boolean isPaired() {
         return partner != NOBODY && heldFrom == partner && heard[partner].vouches();
     }
@@ -76,7 +81,12 @@ final class Partnership {
         return holdsNoMore && partner != NOBODY && !isWithdrawing();
     }
 
-    boolean vouchesFor(int peer) {
+    /** Whether that peer could let a later boot of this member start without the third. */
+boolean mayVouchForNextBoot(int peer) {
+return partner == peer || heard[peer].vouches();
+}
+
+boolean vouchesFor(int peer) {
         return heldFrom == peer || heldFromHasStopped;
     }
 

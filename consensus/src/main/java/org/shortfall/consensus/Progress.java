@@ -84,7 +84,9 @@ final class Progress {
             }
             if (latest.matchIndex() > matchIndex
                     || matchIndex == sentIndex
-                    || !latest.stage().verified()) {
+                    || !latest.stage().verified()
+// A full witness would take no entries from another leader either.
+|| (Quorum.isWitness(link.peer()) && !link.inTouch())) {
                 movedAt = clock.now();
             }
             matchIndex = Math.max(matchIndex, latest.matchIndex());

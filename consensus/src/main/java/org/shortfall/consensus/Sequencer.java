@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,11 @@ public final class Sequencer {
     private final Voter voter;
     private final SnapshotServer snapshots;
     private final SnapshotFetch fetch;
-    private final Roles roles;
+    private final StoredEntries stored;
+private final Roles roles;
     private final Attestations attestations;
+private final Standstill standstill;
+private boolean isFromImage;
     private int reportedLeader = NOBODY;
     private long reportedTerm;
     private long retiredAt;
@@ -55,8 +59,10 @@ public final class Sequencer {
         voter = Voter.start(settings, disk, start, random, host, nowNs);
         snapshots = new SnapshotServer(voter, start.snapshot());
         fetch = new SnapshotFetch(voter, snapshots);
-        roles = new Roles(voter, snapshots, fetch);
-        attestations = new Attestations(voter, roles);
+        stored = new StoredEntries(voter, snapshots);
+roles = new Roles(voter, snapshots, fetch);
+        standstill = new Standstill(voter);
+attestations = new Attestations(voter, roles, standstill);
     }
 
     /**
@@ -65,10 +71,11 @@ public final class Sequencer {
      */
     public long tick(long nowNs) {
         AwakeClock clock = voter.clock();
-        clock.advanceTo(nowNs);
+        passTime(nowNs);
         voter.detector().shrinkIfDue();
         watchLog();
         roles.checkTimers();
+fetch.entries().checkTimer();
         voter.links().forEach(Link::greetIfDue);
         advance();
         voter.disk().markCommitIfDue();
@@ -81,10 +88,8 @@ public final class Sequencer {
     public void onMessage(int from, ByteBuffer message, long nowNs) {
         Link link = voter.link(from);
         Envelope envelope = Envelope.decode(message);
-        voter.clock().advanceTo(nowNs);
-        if (voter.fencing().isReplaced()) {
-            return;
-        }
+        passTime(nowNs);
+        if (voter.fencing().isReplaced() || findsItselfRestored(link, envelope) || !standstill.admits(link, envelope.message())) { return; }
         if (envelope.message() instanceof Hello hello && !screen(link, hello)) {
             return;
         }
@@ -149,7 +154,7 @@ public final class Sequencer {
 
     /** Every write up to and including this one is durable. */
     public void onPersisted(long writeNumber, long nowNs) {
-        voter.clock().advanceTo(nowNs);
+        passTime(nowNs);
         voter.disk().onPersisted(writeNumber);
         advance();
     }
@@ -180,7 +185,7 @@ public final class Sequencer {
 
     /** Returns a ticket for {@link Host#onReadConfirmed}. Tickets never fall, and outlast changes of leader. */
     public long requestRead(long nowNs) {
-        voter.clock().advanceTo(nowNs);
+        passTime(nowNs);
         long ticket = voter.reads().request();
         advance();
         return ticket;
@@ -224,7 +229,30 @@ public final class Sequencer {
         fetch.setWantsLater(wants);
     }
 
-    /** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
+    /** Whether the host has every file that the latest snapshot relies on. Only then do witnesses count that snapshot as this site's copy. */
+public void setHasSnapshotFiles(boolean has) {
+snapshots.setHasFiles(has);
+}
+
+/** Whether a witness that can store nothing is waiting for whole snapshots. */
+public boolean isSnapshotAwaited() {
+return snapshots.isAwaited();
+}
+
+/**
+ * For a replica that must make lost files again: asks the witnesses for the next entries after a committed one. Make one call at a time.
+ * {@code done} must not call the sequencer.
+ */
+public void fetchWitnessed(long afterIndex, long itsTerm, Consumer<WitnessedEntries> done) {
+fetch.entries().begin(afterIndex, result -> {
+Append append = result.entries();
+done.accept(append != null && append.previous().term() == itsTerm
+? new WitnessedEntries(append.entries(), false)
+: new WitnessedEntries(List.of(), result.earliestStart() != null && result.haveAllAnswered()));
+});
+}
+
+/** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
     public void setAwaitsFirstState(boolean awaits) {
         voter.standing().setAwaitsFirstState(awaits);
     }
@@ -303,7 +331,7 @@ public final class Sequencer {
      */
     public @Nullable Snapshot laterLogStart() {
         EntryLog log = voter.log();
-        boolean hasRoom =
+        boolean hasRoom = !voter.standing().isPaused() &&
                 log.bytesAfter(snapshots.latest().index()) < voter.settings().maxLogBytes() / 2;
         Snapshot start = hasRoom
                 ? snapshots.ofReplicas().reachedAtAllSites()
@@ -314,6 +342,7 @@ public final class Sequencer {
 
     /** Answers {@link Host#readEntries}, whether or not all the entries were found. */
     public void onEntriesRead(EntryRead read) {
+stored.onRead(read);
         Leadership leadership = roles.leadership();
         if (leadership != null) {
             leadership.follower(read.peer()).onRead(read);
@@ -438,17 +467,34 @@ public final class Sequencer {
 
     /**
      * A voter that reaches one peer only by way of the other would send everything twice on one link, if it led. A leader
-     * overlooks that while a follower is far behind: a site that returns gets its links back one at a time, and has no clients yet.
+     * overlooks that while a replica is far behind: a site that returns gets its links back one at a time, and has no clients yet.
      */
     public void setDetoured(boolean detoured) {
-        voter.standing().setDetoured(detoured && roles.followers().stream().noneMatch(Progress::isFarBehind));
+        voter.standing().setDetoured(detoured && roles.followers().stream().filter(follower -> !Quorum.isWitness(follower.link().peer())).noneMatch(Progress::isFarBehind));
     }
 
     public Status status() {
-        return new VoterStatus(voter, roles, snapshots, fetch).build();
+        return new VoterStatus(voter, roles, snapshots, fetch, standstill).build();
     }
 
-    /** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
+    private void passTime(long nowNs) {
+standstill.onStep(voter.clock().advanceTo(nowNs));
+}
+
+/**
+ * Whether a peer has seen this boot further on than it is. A leader may by then have appended other entries under the indexes and term
+ * of those that it forgot, so nothing on its disk can be kept.
+ */
+private boolean findsItselfRestored(Link link, Envelope envelope) {
+if (!isFromImage && link.hasSeenThisBootFurtherOn(envelope)) {
+isFromImage = true;
+voter.host().onEvent(voter.host().nameOf(link.peer()) + " has seen this process further on than it is, so it was restored from an image of its memory");
+voter.giveUpHistory();
+}
+return isFromImage;
+}
+
+/** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
     private void watchLog() {
         boolean isFull = snapshots.isLogFull();
         if (isFull && !voter.standing().logIsFull()) {
@@ -494,7 +540,12 @@ public final class Sequencer {
                 && voter.fencing().isSynced()) {
             link.send(new FloorReport(voter.standing().trust(), voter.log().mode()));
         }
-        attestations.repeatTo(link);
+        if (voter.isWitness() && voter.standing().isPaused() && !Quorum.isWitness(link.peer())
+&& !voter.quorum().isMajority(member -> member != voter.self() && voter.countsOn(member))) {
+// Nothing is committed until snapshots give this witness room, so no checkpoint will bring them about.
+link.send(new SnapshotWanted(snapshots.latest().index()));
+}
+attestations.repeatTo(link);
     }
 
     private void onHello(int from, Hello hello) {
@@ -557,7 +608,11 @@ public final class Sequencer {
                 }
             }
             case SiteMessage.Attestation attestation -> attestations.onReplicaAttested(attestation);
-            case Relay relay -> onRelay(from, envelope.term(), relay);
+            case SiteMessage.EntriesWanted wanted when current -> stored.onWanted(voter.link(from), wanted.afterIndex());
+case SiteMessage.Stored(Append append) when current -> fetch.entries().onStored(from, append);
+case SiteMessage.LogStart(Snapshot start) when current -> fetch.entries().onLogStart(from, start);
+case SiteMessage.EntriesWanted _, SiteMessage.Stored _, SiteMessage.LogStart _ -> {}
+case Relay relay -> onRelay(from, envelope.term(), relay);
             case Relayed relayed -> onRelayed(relayed);
             case NewEra _ when current -> voter.standing().noteNewEra(false);
             case Vote _, Ack _, FromLeader _, NewEra _, SiteAck _, SitePoll _, PollEcho _ -> {}

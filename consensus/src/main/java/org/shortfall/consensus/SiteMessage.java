@@ -16,7 +16,7 @@ sealed interface SiteMessage extends Message {
     /** A verified witness tells its own site's replica how much of this term's log is on its disk. */
     record SiteAck(long durableIndex) implements SiteMessage {}
 
-    /** A replica's latest durable snapshot. */
+    /** A replica's latest durable snapshot. A witness is told of none while the replica lacks files that go with it. */
     record SnapshotReport(Snapshot snapshot) implements SiteMessage {}
 
     /** A replica asks its witnesses to tell the leader that they still follow it. */
@@ -28,7 +28,16 @@ sealed interface SiteMessage extends Message {
     /** An operator has attested the sender, which is the recipient's replica. See {@link Attestations}. */
     record Attestation(long id, boolean isRecovery, LogEnd logEnd) implements SiteMessage {}
 
-    /** One recipient of a {@link Relay}, with what differs between the recipients' copies. */
+    /** Asks a witness for its committed entries after this index. See {@link StoredEntries}. */
+record EntriesWanted(long afterIndex) implements SiteMessage {}
+
+/** The first of those entries. */
+record Stored(Append append) implements SiteMessage {}
+
+/** The witness lacks them, as its log begins here. */
+record LogStart(Snapshot start) implements SiteMessage {}
+
+/** One recipient of a {@link Relay}, with what differs between the recipients' copies. */
     record Addressee(int voter, long linkId, long pass) {}
 
     /** Entries for several voters at the recipient's site, itself among them. */
@@ -39,7 +48,7 @@ sealed interface SiteMessage extends Message {
 
     @Override
     default boolean urgent() {
-        return !(this instanceof SiteNotice || this instanceof Relay || this instanceof Relayed);
+        return !(this instanceof SiteNotice || this instanceof Relay || this instanceof Relayed || this instanceof Stored);
     }
 
     default WireWriter writeTo(WireWriter out) {
@@ -50,7 +59,10 @@ sealed interface SiteMessage extends Message {
                 yield out;
             }
             case SnapshotReport(Snapshot file) ->
-                file.mode().writeTo(out.numbers(5, file.index(), file.term(), file.position(), file.sizeBytes()));
+                writeSnapshot(out.numbers(5), file);
+case EntriesWanted m -> out.numbers(9, m.afterIndex());
+case Stored m -> Envelope.writeAppend(out.numbers(10), m.append());
+case LogStart m -> writeSnapshot(out.numbers(11), m.start());
             case SitePoll m -> out.numbers(6, m.stamp());
             case PollEcho m -> out.numbers(7).id(m.replicaBoot()).numbers(m.stamp());
             case Attestation m ->
@@ -71,7 +83,7 @@ sealed interface SiteMessage extends Message {
     }
 
     static SiteMessage read(WireReader in) {
-        return switch (in.numberBelow(9)) {
+        return switch (in.numberBelow(12)) {
             case 0 -> new FloorReport(in.choice(Trust.values()), SiteMode.read(in));
             case 1 ->
                 new SiteNotice(Stream.generate(in::number)
@@ -86,10 +98,20 @@ sealed interface SiteMessage extends Message {
                         Envelope.readAppend(in));
             case 4 -> new Relayed(in.numberBelow(Quorum.NINE), in.id(), in.number(), Envelope.readAppend(in));
             case 5 ->
-                new SnapshotReport(new Snapshot(in.number(), in.number(), in.number(), in.number(), SiteMode.read(in)));
+                new SnapshotReport(readSnapshot(in));
             case 6 -> new SitePoll(in.number());
             case 7 -> new PollEcho(in.id(), in.number());
-            default -> new Attestation(in.id(), in.flag(), new LogEnd(in.number(), in.number()));
-        };
-    }
+            case 8 -> new Attestation(in.id(), in.flag(), new LogEnd(in.number(), in.number()));
+case 9 -> new EntriesWanted(in.number());
+case 10 -> new Stored(Envelope.readAppend(in));
+default -> new LogStart(readSnapshot(in));
+}; }
+
+private static WireWriter writeSnapshot(WireWriter out, Snapshot file) {
+return file.mode().writeTo(out.numbers(file.index(), file.term(), file.position(), file.sizeBytes()));
+}
+
+private static Snapshot readSnapshot(WireReader in) {
+return new Snapshot(in.number(), in.number(), in.number(), in.number(), SiteMode.read(in));
+}
 }

@@ -8,6 +8,7 @@ final class SnapshotFetch {
     private final Voter voter;
     private final EntryLog log;
     private final SnapshotServer snapshots;
+private final EntryFetch entries;
     private @Nullable Download download;
     private boolean installing;
     private boolean wantsLater;
@@ -18,7 +19,13 @@ final class SnapshotFetch {
         this.voter = voter;
         this.log = voter.log();
         this.snapshots = snapshots;
-    }
+this.entries = new EntryFetch(voter);
+}
+
+/** The other way to what the leader's log no longer has. */
+EntryFetch entries() {
+return entries;
+}
 
     /** While the host replaces the state machine, the log stands still. */
     boolean installing() {
@@ -114,7 +121,8 @@ final class SnapshotFetch {
             log.resetTo(snapshot);
             voter.disk().reset(firstVoidIndex);
         }
-        snapshots.add(snapshot);
+        snapshots.setHasFiles(false);
+snapshots.add(snapshot);
         voter.host().onEvent("installed the snapshot at entry " + snapshot.index());
     }
 

@@ -33,7 +33,9 @@ final class SnapshotServer {
     private final ReplicaSnapshots ofReplicas = new ReplicaSnapshots();
     private final Map<Integer, Told> told = new HashMap<>();
     private Snapshot latest;
-    private long readingBytes;
+    private boolean hasFiles;
+private long wantedAt = AwakeClock.NEVER;
+private long readingBytes;
     private long wantedAfterIndex = -1;
 
     SnapshotServer(Voter voter, Snapshot latest) {
@@ -49,17 +51,22 @@ final class SnapshotServer {
 
     /** Among nine: tells the peer of this replica's latest snapshot. One that is catching up may be waiting for that. */
     void reportIfDue(Link peer) {
-        Told last = told.get(peer.peer());
+        Snapshot held = hasFiles || !Quorum.isWitness(peer.peer()) ? latest : Snapshot.NONE;
+Told last = told.get(peer.peer());
         if (last == null
-                || !last.snapshot().equals(latest)
+                || !last.snapshot().equals(held)
                 || peer.peerTrust() != Trust.VERIFIED
                 || voter.clock().since(last.at()) >= REPORTED_EVERY_NS) {
-            told.put(peer.peer(), new Told(latest, voter.clock().now()));
-            peer.send(new SiteMessage.SnapshotReport(latest));
+            told.put(peer.peer(), new Told(held, voter.clock().now()));
+            peer.send(new SiteMessage.SnapshotReport(held));
         }
     }
 
-    void onReport(int from, Snapshot snapshot) {
+    void setHasFiles(boolean has) {
+hasFiles = has;
+}
+
+void onReport(int from, Snapshot snapshot) {
         if (!Quorum.isWitness(from)) {
             ofReplicas.set(from, snapshot);
         }
@@ -75,7 +82,12 @@ final class SnapshotServer {
     /** A witness waits for a second site to have a snapshot after this index. */
     void onWantedAfter(long index) {
         wantedAfterIndex = index;
-    }
+wantedAt = voter.clock().now();
+}
+
+boolean isAwaited() {
+return voter.clock().since(wantedAt) < PIN_NS;
+}
 
     boolean isLaterOneWanted() {
         return latest.index() <= wantedAfterIndex && log.handedOutIndex() > wantedAfterIndex;

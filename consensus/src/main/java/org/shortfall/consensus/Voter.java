@@ -105,7 +105,7 @@ record Voter(
 
     /** Among nine: whether the voters that are in touch with this one could elect it by that claim. */
     boolean reachesAnElectorate(Message.Claim claim) {
-        Map<Integer, Trust> trusts = trustsOf(Link::inTouch);
+        Map<Integer, Trust> trusts = trustsOf(Link::mayVote);
         trusts.put(self(), standing.trust());
         return quorum.mayElect(trusts, claim);
     }

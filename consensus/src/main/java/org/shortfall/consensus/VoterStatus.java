@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a voter's state into words. */
-record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotFetch fetch) {
+record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotFetch fetch, Standstill standstill) {
     private static final String OVERRIDE =
             "an operator who is sure that its disk is not an old copy, and that any partner it can't reach has stopped,"
                     + " can attest to that";
@@ -62,7 +62,11 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (voter.standing().logIsFull()) {
             return "a snapshot of its own to be written: its log is full";
         }
-        String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
+        if (standstill.refused() != NOBODY) {
+return ("an operator: this process stood still, and only the disk that %s has lost could show that it was not replaced meanwhile."
++ " If it was, turn it off. If not, attest %s").formatted(voter.host().nameOf(standstill.refused()), voter.host().nameOf(Quorum.siteOf(voter.self())));
+}
+String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
         if (missingPartner != null) {
             return missingPartner;
         }

@@ -20,6 +20,8 @@ final class SimNetwork {
     /** The site whose urgent messages alone get out. */
     int dropsBulkFrom = -1;
 
+int dropsBulkTo = -1;
+
     private final Timeline time;
     private final SplittableRandom random;
     private final boolean[][] cut = new boolean[Quorum.NINE][Quorum.NINE];
@@ -33,7 +35,7 @@ final class SimNetwork {
 
     void send(int from, int to, int bytes, boolean urgent, Runnable delivery) {
         sentBytes[from][to] += bytes;
-        if (cut[from][to] || (from == dropsBulkFrom && !urgent) || random.nextDouble() < loss) {
+        if (cut[from][to] || ((from == dropsBulkFrom || to == dropsBulkTo) && !urgent) || random.nextDouble() < loss) {
             return;
         }
         long arrivalNs = time.nowNs() + oneWayNs(from, to);

@@ -25,6 +25,7 @@ final class SimNode implements Host {
     boolean applying = true;
     boolean isReplaced;
     boolean hasHung;
+boolean isCutOff;
     long fsyncNs;
     long appliedIndex;
     long stateHash;
@@ -44,7 +45,8 @@ final class SimNode implements Host {
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
     private final ByteArrayOutputStream incoming = new ByteArrayOutputStream();
     private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
-    private long appliedAtNs;
+    private final int[] restores = {0};
+private long appliedAtNs;
     private long snapshotStartedIndex;
     private long pausedUntilNs;
     private long diskStalledUntilNs;
@@ -109,7 +111,19 @@ final class SimNode implements Host {
         pause(0);
     }
 
-    void stallDisk(long durationNs) {
+    MemoryImage image() {
+return new MemoryImage(this, cluster, time, restores);
+}
+
+/** What the machine had under way when it was put back never ends, and what the image had under way begins again. */
+void onRestored() {
+restores[0]++;
+syncing = false;
+sync();
+run(() -> {});
+}
+
+void stallDisk(long durationNs) {
         diskStalledUntilNs = time.nowNs() + durationNs;
     }
 
@@ -141,7 +155,8 @@ final class SimNode implements Host {
             return;
         }
         call.run();
-        long dueNs = sequencer.tick(clockNs()) - clockOffsetNs;
+sequencer.setHasSnapshotFiles(true);
+long dueNs = sequencer.tick(clockNs()) - clockOffsetNs;
         require(dueNs > time.nowNs(), "a tick asked to be called again at once");
         if (dueNs < tickAtNs || tickAtNs <= time.nowNs()) {
             tickAtNs = dueNs;
@@ -168,7 +183,10 @@ final class SimNode implements Host {
 
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
-        byte[] message = WireWriter.join(parts);
+        if (isCutOff) {
+return;
+}
+byte[] message = WireWriter.join(parts);
         if (urgent && Envelope.decode(ByteBuffer.wrap(message)).message() instanceof Message.Hello hello) {
             if (hello.pairState().vouches()) {
                 cluster.checker.vouches(sequencer.lastIndex());
@@ -279,7 +297,12 @@ final class SimNode implements Host {
     }
 
     private void later(long delayNs, Runnable call) {
-        time.after(delayNs, () -> run(call));
+        int restoresSoFar = restores[0];
+time.after(delayNs, () -> {
+if (restores[0] == restoresSoFar) {
+run(call);
+}
+});
     }
 
     private void sync() {

@@ -99,6 +99,18 @@ class FillIndexTest {
     }
 
     @Test
+void originalsThatOnlyALostNodeHadAreMadeAgainFromTheWitnessesJournals() {
+Scenario.playWithNine(1, played -> {
+scenario = played;
+played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> saveFillsUntilTheFirstLeaveMemory(played.c));
+
+played.simulation.awaitServing();
+played.simulation.machines.forEach(this::awaitWholeIndex);
+played.simulation.machines.forEach(this::expectRightVerdicts);
+});
+}
+
+@Test
     void aResentBatchIsComparedWithOriginalsThatHaveLeftMemory() {
         Scenario.play(1, played -> {
             scenario = played;
@@ -177,8 +189,11 @@ class FillIndexTest {
     }
 
     private void saveFillsUntilTheFirstLeaveMemory() {
-        send(
-                scenario.a,
+saveFillsUntilTheFirstLeaveMemory(scenario.a);
+scenario.simulation.awaitServing();
+}
+
+private void saveFillsUntilTheFirstLeaveMemory(Machine at) { send(at,
                 Inputs.account("HOLDER", 0),
                 Inputs.instrument("BY-HAND", Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED)
                         .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)));
@@ -187,12 +202,11 @@ class FillIndexTest {
                     .mapToObj(number -> old(number, 1))
                     .toList()));
         }
-        long loaded = send(scenario.a, new SettledRange("old", 0, 10L * Identities.IN_MEMORY))
+        long loaded = send(at, new SettledRange("old", 0, 10L * Identities.IN_MEMORY))
                 .position();
         scenario.simulation.await(
                 "the far link to carry them",
                 () -> scenario.simulation.status(scenario.c).position() >= loaded);
-        scenario.simulation.awaitServing();
     }
 
     private void expectRightVerdicts(Machine machine) {

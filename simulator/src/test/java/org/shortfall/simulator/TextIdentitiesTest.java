@@ -108,6 +108,17 @@ class TextIdentitiesTest {
     }
 
     @Test
+void whatOnlyALostNodeHadIsMadeAgainFromTheWitnessesJournals() {
+Scenario.playWithNine(played -> {
+DropCopy venue = start(played);
+played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(5000));
+
+played.simulation.awaitServing();
+venue.check();
+});
+}
+
+@Test
     void damagedFilesAreFetchedOrMadeAgain() {
         Scenario.play(played -> {
             DropCopy venue = start(played);

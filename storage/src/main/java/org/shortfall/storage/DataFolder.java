@@ -218,7 +218,14 @@ public final class DataFolder implements AutoCloseable {
         return smaller.usedBytes() < usedBytes;
     }
 
-    /** For a witness, which keeps no history: drops all before the newest snapshot. */
+    /** Frees the room of the dropped segments that were kept for reuse. */
+public void dropSpares() {
+if (supply.hasSpares()) {
+supply.deleteSpares();
+}
+}
+
+/** For a witness, which keeps no history: drops all before the newest snapshot. */
     public void trimToNewestSnapshot() {
         retention(0).keepOnlyNewest();
     }

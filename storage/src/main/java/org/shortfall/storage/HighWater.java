@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Notes how far a data folder has come, in a file outside it, so that an older copy of the folder is known for one whatever made it.
  * The note follows each sync and is not synced itself: it may fall short, and is never ahead. A folder that has lost its note may be of any age.
  *
- * <p>The file has the note in two pages, so that one bad sector loses nothing. A power cut can garble both, as they are not synced. So a
- * third page is written only at a start.
+ * <p>The file has the note in three pages, any one of which is enough. No page is ever left with an older note, which would pass an
+ * old copy once the others were damaged. If a power cut garbles all three, the folder counts as damaged.
  *
  * <p>A node that can't keep the note stops, because it could not tell an old copy from the current folder.
  */
@@ -33,7 +33,7 @@ final class HighWater implements AutoCloseable {
     private static final long MOST_ID = 999_999_999_999_999_999L;
     private static final int FIGURES_BYTES = 3 * Long.BYTES;
     private static final int NOTE_BYTES = FIGURES_BYTES + Integer.BYTES;
-    private static final int START_PAGE_AT = 2 * Block.BYTES;
+    private static final int LAST_PAGE_AT = 2 * Block.BYTES;
 
     /** A journal only grows while its node runs. A start may cut it, or begin another. */
     private record Mark(long start, long segment, long place) {
@@ -47,7 +47,7 @@ final class HighWater implements AutoCloseable {
     private final byte[] owner;
     private final String name;
     private final ByteBuffer note = ByteBuffer.allocate(NOTE_BYTES);
-    private final ByteBuffer twoNotes = ByteBuffer.allocate(Block.BYTES + NOTE_BYTES);
+    private final ByteBuffer pages = ByteBuffer.allocate(LAST_PAGE_AT + NOTE_BYTES);
     private final DiskFile file;
     private @Nullable Mark found;
     private long start;
@@ -63,7 +63,7 @@ final class HighWater implements AutoCloseable {
             throw explain(e);
         }
         try {
-            for (int at = 0; found == null && at <= START_PAGE_AT; at += Block.BYTES) {
+            for (int at = 0; found == null && at <= LAST_PAGE_AT; at += Block.BYTES) {
                 file.read(at, note.clear());
                 if (!note.hasRemaining() && note.getInt(FIGURES_BYTES) == checksum()) {
                     found = new Mark(note.getLong(0), note.getLong(Long.BYTES), note.getLong(2 * Long.BYTES));
@@ -127,24 +127,24 @@ final class HighWater implements AutoCloseable {
         data.syncFolder();
     }
 
-    private void noteDurably(Mark mark) {
-        start = mark.start;
-        onSynced(mark.segment, mark.place);
-        try {
-            file.sync();
-            file.write(START_PAGE_AT, note.clear());
-            file.sync();
+    /** One page at a time, so that a power cut during a start leaves the others. */
+private void noteDurably(Mark mark) { start = mark.start; fillNote(mark.segment, mark.place); try {
+for (int at = 0; at <= LAST_PAGE_AT; at += Block.BYTES) {
+file.write(at, note.clear()); file.sync();
+}
             outside.syncFolder();
         } catch (StorageException e) {
             throw explain(e);
         }
     }
 
-    void onSynced(long segment, long place) {
-        note.clear().putLong(start).putLong(segment).putLong(place);
-        note.putInt(checksum());
+    private void fillNote(long segment, long place) { note.clear().putLong(start).putLong(segment).putLong(place); note.putInt(checksum());
+}
+
+void onSynced(long segment, long place) {
+fillNote(segment, place);
         try {
-            file.write(0, twoNotes.clear().put(0, note.array()).put(Block.BYTES, note.array()));
+            file.write(0, pages.clear().put(0, note.array()).put(Block.BYTES, note.array()).put(LAST_PAGE_AT, note.array()));
         } catch (StorageException e) {
             throw explain(e);
         }

@@ -27,7 +27,8 @@ public final class LocalIndex implements OriginalSink {
 
     final IndexFiles files;
     private @Nullable OriginalTable newest;
-    private Span required = Span.NONE;
+    private @Nullable OriginalTable remade;
+private Span required = Span.NONE;
     private @Nullable IndexFile lastUseful;
 
     /** The file whose blocks a replay is giving again. */
@@ -59,22 +60,34 @@ public final class LocalIndex implements OriginalSink {
             files.cutAt(block.span().from());
         }
         replayed = null;
-        if (newest == null) {
-            newest = OriginalTable.ofCopies(ORIGINALS_PER_FILE);
-        }
-        if (newest.isFull() || newest.span().to() != block.span().from()) {
-            save();
-            newest.restartAt(block.span().from());
-        }
-        newest.addCopyOf(block);
-    }
+        newest = append(newest, block);
+}
+
+/** Takes a block that a replay has made for a gap. */
+void addRemade(OriginalBlock block) {
+remade = append(remade, block);
+}
+
+void endRemaking() {
+save(remade);
+remade = null;
+}
+
+private OriginalTable append(@Nullable OriginalTable present, OriginalBlock block) {
+OriginalTable table = present == null ? OriginalTable.ofCopies(ORIGINALS_PER_FILE) : present;
+if (table.isFull() || table.span().to() != block.span().from()) { save(table); table.restartAt(block.span().from()); } table.addCopyOf(block);
+return table;
+}
 
     /** Makes all durable. A file that is not full is replaced by a longer one next time, so that files stay few. */
     public void save() {
-        if (newest != null && newestSpan().size() > 0 && !files.oneContains(newestSpan())) {
-            IndexFormat format = new IndexFormat(newestSpan());
+        save(newest);
+}
+
+private void save(@Nullable OriginalTable table) {
+if (table != null && table.span().size() > 0 && !files.oneContains(table.span())) { IndexFormat format = new IndexFormat(table.span());
             try (PendingFile file = files.create(format)) {
-                format.write(newest.blocks(), file);
+                format.write(table.blocks(), file);
                 files.publish(file, format);
             }
         }

@@ -57,7 +57,11 @@ final class ReportFiles implements FileKind {
         }
     }
 
-    long missingCount() {
+    boolean isRestored() {
+return restored;
+}
+
+long missingCount() {
         return newest == null ? 0 : newest.missingCount();
     }
 

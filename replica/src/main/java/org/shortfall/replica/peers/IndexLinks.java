@@ -1,5 +1,6 @@
 package org.shortfall.replica.peers;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.shortfall.consensus.Settings;
@@ -10,7 +11,7 @@ import org.shortfall.replica.Stages;
 import org.shortfall.replica.index.IndexHost;
 
 /** Takes the fill index's effects to the sequencer's thread, where the environment may be called. */
-public record IndexLinks(int self, Stages stages, Environment environment, ReplicaState progress, Clock clock)
+public record IndexLinks(int self, Stages stages, Environment environment, BooleanSupplier fetchesOriginals, Clock clock)
         implements IndexHost {
     @Override
     public List<Integer> peers() {
@@ -33,7 +34,7 @@ public record IndexLinks(int self, Stages stages, Environment environment, Repli
 
     @Override
     public boolean isCaughtUp() {
-        return progress.readable() != null;
+        return fetchesOriginals.getAsBoolean();
     }
 
     @Override

@@ -95,7 +95,10 @@ public final class Witness implements ShardMember {
             roomReviewedAtNs = nowNs;
             isMeasuringDisk = true;
             threads.files().execute(() -> {
-                long freeBytes = folder.freeBytes();
+                if (folder.freeBytes() < DISK_RESERVE_BYTES) {
+folder.dropSpares();
+}
+long freeBytes = folder.freeBytes();
                 threads.sequencer().execute(() -> reviewRoom(freeBytes));
             });
         }
@@ -218,7 +221,7 @@ public final class Witness implements ShardMember {
         @Override
         public void onHistoryGivenUp() {
             folder.condemnAsAbandoned();
-            environment.rebuild("its journal is from before a recovery, and may hold entries that the shard gave up");
+            environment.rebuild("its journal is from before a recovery or from an image of its memory, and may hold entries that the shard gave up");
         }
 
         @Override
