@@ -147,7 +147,11 @@ record JournalTimes(History history, ReplayStores stores, Recording recording, K
         }
     }
 
-    /** The time of the first position that the files still have, or zero if there is none yet. */
+    long unbrokenSinceNs() {
+return history.afterNewestGap().map(snapshot -> markOf(snapshot).timeNs).orElseGet(this::earliestNs);
+}
+
+/** The time of the first position that the files still have, or zero if there is none yet. */
     long earliestNs() {
         if (!history.hasFirstEntry()) {
             // If all are damaged, the first says so.

@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import java.util.stream.Stream;
 import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
 
 import java.util.ArrayList;
@@ -148,7 +149,11 @@ final class Election {
         if (standing.isUntraced() && peersCanDoWithoutDisk()) {
             voter.giveUpHistory();
         }
-        if (ballot != null) {
+        // A replica that is not heard may yet bring the snapshot that makes these entries usable.
+if (isStrandedWitness() && replicasLogEnds().count() == Quorum.SITES) {
+voter.giveUpHistory();
+}
+if (ballot != null) {
             repeat(ballot);
         }
         if (ballot == null) {
@@ -209,7 +214,19 @@ final class Election {
                         .allMatch(heard -> heard.preVote().logEnd().term() == 0);
     }
 
-    private boolean peersCanDoWithoutDisk() {
+    /** In a recovery, whether no replica's log reaches the start of this witness's. If it won, nobody could take its entries. */
+private boolean isStrandedWitness() {
+return voter.isWitness() && !Eras.areOneHistory(voter.log().end(), standing.term())
+&& replicasLogEnds().allMatch(end -> end.index() < voter.log().baseIndex());
+}
+
+private Stream<LogEnd> replicasLogEnds() {
+return preVotes.entrySet().stream()
+.filter(heard -> !Quorum.isWitness(heard.getKey()) && clock.since(heard.getValue().at()) < voter.detector().doubtNs())
+.map(heard -> heard.getValue().preVote().logEnd());
+}
+
+private boolean peersCanDoWithoutDisk() {
         return partnership.partner() != Sequencer.NOBODY
                 || voter.links().stream().allMatch(link -> link.everHeard() && link.peerTrust() != Trust.DAMAGED);
     }
@@ -373,7 +390,8 @@ final class Election {
                 && !voter.disk().stalled()
                 && !standing.abstains()
                 && !standing.isUntraced()
-                && !awaitsFounding();
+                && !awaitsFounding()
+&& !isStrandedWitness();
         return new PreVote(
                 forTerm,
                 sites.leastLogEnd(),

@@ -1,5 +1,6 @@
 package org.shortfall.consensus;
 
+import java.util.stream.IntStream;
 import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,9 @@ record SiteStatus(Voter voter, SiteVoting sites) {
         heard.put(voter.self(), voter.standing().trust());
         String silent = voter.namesOf(link -> !link.audible());
         if (voter.quorum().mayElect(heard, sites.claim())) {
-            return "an election, or word from the leader";
+            boolean lacksReplica = IntStream.range(0, Quorum.SITES).anyMatch(replica -> !heard.containsKey(replica));
+return "an election, or word from the leader"
++ (voter.standing().beganEra() && lacksReplica ? ". A recovery may need all three nodes running, with any disks" : "");
         } else if (!voter.quorum().isMajority(heard.size())) {
             return silent + ": an election takes five of the nine voters";
         } else if (!voter.quorum().isMajority(heard.size() - Collections.frequency(heard.values(), Trust.DAMAGED))) {

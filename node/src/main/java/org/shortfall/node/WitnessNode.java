@@ -65,7 +65,7 @@ public final class WitnessNode implements AutoCloseable {
                 cluster.config()
                         .witnessesOf(node)
                         .forEach(witness ->
-                                witnesses.put(witness.name(), folders.keep(DataFolders.openAsItIs(cluster, witness))));
+                                witnesses.put(witness.name(), folders.keep(DataFolders.openToSeed(cluster, witness))));
                 WitnessSeeding.seed(source, witnesses, event -> LOG.warn("{}: {}", node.name(), event));
             });
         }

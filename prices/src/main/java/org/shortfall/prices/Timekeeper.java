@@ -27,6 +27,7 @@ final class Timekeeper {
     private long pingedAtNs;
     private long busyAtNs;
     private boolean checked;
+private boolean hasHeardReplica;
 
     /** A time that is known to have come, or zero: the last that the clocks agreed on, or a later one of the journal. */
     private long passedNs;
@@ -122,6 +123,9 @@ final class Timekeeper {
                     output.send(peer, ping);
                 }
             }
+if (!hasHeardReplica) {
+output.witnessesElsewhere().forEach(witness -> output.send(witness, ping));
+}
         }
     }
 
@@ -140,8 +144,14 @@ final class Timekeeper {
                 new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.wallOffsetNs(), epochIntervalNs).encode());
     }
 
-    void onPong(int peer, Pong pong, long nowNs) {
-        PeerClock known = peers[peer];
+    /** Until a replica answers, the first witness to do so votes, from this replica's own place among the peers. */
+void onPong(int member, Pong pong, long nowNs) {
+boolean isWitness = member >= peers.length;
+int peer = isWitness ? options.self() : member;
+PeerClock known = peers[peer];
+if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot()))) {
+return;
+}
         boolean overtaken =
                 known != null && pong.ping().sentAtNs() - known.latest().ping().sentAtNs() <= 0;
         if (pong.ping().boot() != options.bootId() || overtaken) {
@@ -152,7 +162,11 @@ final class Timekeeper {
         } else {
             peers[peer] = new PeerClock(pong, nowNs);
         }
-        checked = true;
+        if (!isWitness) {
+hasHeardReplica = true;
+peers[options.self()] = null;
+}
+checked = true;
         vote(nowNs);
     }
 

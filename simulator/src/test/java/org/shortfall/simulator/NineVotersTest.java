@@ -217,6 +217,20 @@ assertThat(it.simulation.machines).allMatch(Machine::isServing);
 });
 }
 
+@Test
+void aLoneNodeThatRestartsChecksItsClockAgainstAWitness() {
+Scenario.playWithNine(it -> {
+it.clientsUse(it.c);
+it.a.kill();
+it.b.kill();
+it.restart(it.c, () -> {});
+it.simulation.await("its return", it.c::isServing);
+it.countAnswers();
+assertThat(it.judge.freshAnswers).isPositive();
+it.simulation.machines.forEach(machine -> machine.historyHasHoles = true);
+});
+}
+
 private static long witnessesOut(Scenario it, Machine replica) {
         return it.simulation.status(replica).gauges().get("witnesses_not_voting");
     }

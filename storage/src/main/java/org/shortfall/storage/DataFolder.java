@@ -236,7 +236,22 @@ supply.deleteSpares();
         return segments.isEmpty() ? Optional.empty() : Optional.of(new Replay(null, index, segments, Long.MAX_VALUE));
     }
 
-    /** Any thread may call it. */
+    /** Reads the journal since the newest intact snapshot, as a start would. Any thread may call it. */
+public boolean isRecentJournalDamaged() {
+try (Replay records = History.open(readOnlyView(), null).from(Long.MAX_VALUE)) {
+while (records.next() != null) {
+// Reading checks each record.
+}
+return false;
+} catch (DamagedFileException _) {
+return true;
+} catch (StorageException _) {
+// A later snapshot has taken the place of what was being read.
+return false;
+}
+}
+
+/** Any thread may call it. */
     public long freeBytes() {
         return disk.freeBytes();
     }

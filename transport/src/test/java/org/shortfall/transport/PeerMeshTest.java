@@ -1,5 +1,16 @@
 package org.shortfall.transport;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +185,39 @@ class PeerMeshTest {
     }
 
     @Test
+@EnabledOnOs(value = OS.LINUX, disabledReason = "It needs a second loopback address")
+void aSecondMachineGetsAMembersLinkOnlyOnceTheFirstHasGone() throws Exception {
+ClusterFolder folder = create("cluster", false);
+Member c = new Member(folder, "c1", true);
+Member a = new Member(folder, "a1", true);
+var _ = a.loop.every(PeerMesh.TICK_NS, () -> a.mesh.sendUrgent(2, List.of(new byte[1])));
+c.messages.take();
+
+assertThat(answerToAnotherMachine(folder)).contains("another machine is running as a1");
+
+a.mesh.close();
+c.lost.take();
+assertThat(answerToAnotherMachine(folder)).isEqualTo("admitted");
+}
+
+private String answerToAnotherMachine(ClusterFolder folder) throws InterruptedException {
+Inbox<String> answers = new Inbox<>();
+EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+try {
+Channel channel = new Bootstrap().group(group).channel(NioSocketChannel.class).handler(new ChannelInboundHandlerAdapter())
+.connect(folder.config().node("c1").peerAddress().resolve(), new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 0)).sync().channel();
+channel.eventLoop().execute(() -> {
+Tls.forDialingPeer(folder, folder.config().node("a1")).secureDialed(channel, folder.config().node("c1"));
+Handshake.await(channel, _ -> answers.add("admitted"), answers::add);
+Handshake.greet(channel, new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0));
+});
+return answers.take();
+} finally {
+group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+}
+}
+
+@Test
     void turnsAwayOtherClustersShardsAndImpostors() throws Exception {
         ClusterFolder folder = create("cluster", true);
         NodeConfig a1 = folder.config().node("a1");

@@ -1,5 +1,6 @@
 package org.shortfall.replica.peers;
 
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -21,7 +22,10 @@ public final class PeerRouter implements Environment {
     /** Well above any urgent message. */
     private static final int MOST_URGENT_BYTES = 4096;
 
-    public interface Listener {
+    /** Longer than name servers usually cache an address. A link that is still missing then is broken, and all three serve despite it. */
+private static final long LINKS_COME_WITHIN_NS = TimeUnit.MINUTES.toNanos(1);
+
+public interface Listener {
         /** A message from this member, by either route. */
         void onMessage(int member, byte[] message);
 
@@ -40,8 +44,9 @@ public final class PeerRouter implements Environment {
         final LinkHealth link;
         boolean detoured;
         int losses;
+boolean wasHeardDirectly;
 
-        Peer(int member, long nowNs) {
+Peer(int member, long nowNs) {
             this.member = member;
             this.link = new LinkHealth(nowNs);
         }
@@ -52,7 +57,8 @@ public final class PeerRouter implements Environment {
     private final Clock clock;
     private final Listener listener;
     private final List<Peer> peers;
-    private long serial;
+    private final long startedAtNs;
+private long serial;
     private long beaconAtNs;
     private boolean hasUnreportedLoss;
     private int losses;
@@ -68,7 +74,8 @@ public final class PeerRouter implements Environment {
         this.serial = firstSerial;
         this.listener = listener;
         long nowNs = clock.monotonicNs();
-        beaconAtNs = nowNs - Timing.BEAT_NS;
+        startedAtNs = nowNs;
+beaconAtNs = nowNs - Timing.BEAT_NS;
         lossReportedAtNs = nowNs - Timing.PROBATION_NS;
         peers = IntStream.range(0, Settings.VOTERS)
                 .filter(member -> member != settings.self())
@@ -152,10 +159,16 @@ public final class PeerRouter implements Environment {
         return peers.getFirst().detoured || peers.getLast().detoured;
     }
 
-    private void onBeacon(Peer from, Beacon beacon) {
+    /** Whether it has just started, and has so far reached a peer only by way of the other. It could not stand in for that other. */
+public boolean awaitsDirectLink() {
+return clock.monotonicNs() - startedAtNs < LINKS_COME_WITHIN_NS && peers.stream().anyMatch(peer -> peer.detoured && !peer.wasHeardDirectly);
+}
+
+private void onBeacon(Peer from, Beacon beacon) {
         Peer other = third(from);
         long nowNs = clock.monotonicNs();
         from.link.onBeacon(beacon, nowNs);
+from.wasHeardDirectly = true;
         other.link.onReport(beacon.thirdsSerial(), nowNs);
         if (beacon.losses() != from.losses && other.detoured) {
             listener.onMessagesLost(other.member);

@@ -1,5 +1,7 @@
 package org.shortfall.replica.queries;
 
+import org.shortfall.storage.DamagedFileException;
+import org.shortfall.replica.files.FoundDamage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,11 +41,13 @@ public final class PastQueries {
 
     private final Supplier<Audit> files;
     private final ShardRoom room;
-    private final Clock clock;
+    private final FoundDamage damage;
+private final Clock clock;
     private final KeptReplay kept;
     private volatile long askedAtNs;
 
-    public PastQueries(Supplier<Audit> files, ShardRoom room, Clock clock) {
+    public PastQueries(Supplier<Audit> files, ShardRoom room, FoundDamage damage, Clock clock) {
+this.damage = damage;
         this.files = files;
         this.room = room;
         this.clock = clock;
@@ -165,7 +169,10 @@ public final class PastQueries {
             return question.apply(files.get().keeping(kept).withCheckpoint(() -> requireRoom(diskAllows)));
         } catch (NotRecordedException e) {
             throw new QueryException(Failure.Cause.UNAVAILABLE, String.valueOf(e.getMessage()));
-        } catch (StorageException e) {
+        } catch (DamagedFileException e) {
+damage.onFound(e);
+throw new QueryException(Failure.Cause.UNAVAILABLE, e.getMessage() + ": ask another site");
+} catch (StorageException e) {
             if (e.isMissingFile()) {
                 throw new QueryException(
                         Failure.Cause.UNAVAILABLE, "this node dropped some history as it was being read");

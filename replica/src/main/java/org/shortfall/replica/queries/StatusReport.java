@@ -1,5 +1,7 @@
 package org.shortfall.replica.queries;
 
+import org.shortfall.replica.files.FoundDamage;
+import org.shortfall.replica.peers.PeerRouter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,7 +40,8 @@ public final class StatusReport {
     private final PriceDesk desk;
     private final ShardRoom room;
     private final HistoryReach history;
-    private final Environment environment;
+private final FoundDamage damage;
+    private final PeerRouter environment;
     private final Clock clock;
     private volatile @Nullable Counts lastCounts;
     private final Map<String, Long> counters = new TreeMap<>(Map.of(
@@ -68,8 +71,7 @@ public final class StatusReport {
             FillIndex index,
             PriceDesk desk,
             ShardRoom room,
-            HistoryReach history,
-            Environment environment,
+            HistoryReach history, FoundDamage damage, PeerRouter environment,
             Clock clock) {
         this.settings = settings;
         this.sequencer = sequencer;
@@ -80,6 +82,7 @@ public final class StatusReport {
         this.desk = desk;
         this.room = room;
         this.history = history;
+this.damage = damage;
         this.environment = environment;
         this.clock = clock;
     }
@@ -138,7 +141,13 @@ public final class StatusReport {
         if (!room.shortage().isEmpty()) {
             return "serving, but " + room.shortage();
         }
-        if (progress.mayLackForkFiles()) {
+        if (damage.needsRepair()) {
+return "serving, but its journal is damaged, and it starts again once both peers can do without it: replace no other node yet";
+}
+if (environment.awaitsDirectLink()) {
+return "serving, but it reaches one peer only by way of the other: restart no other node yet";
+}
+if (progress.mayLackForkFiles()) {
             return "serving, but still without the files that its shard keeps for a new shard: replace no other node yet";
         }
         return isCopyingIndex(core)
@@ -163,6 +172,8 @@ public final class StatusReport {
                 && (core.leader() == Sequencer.NOBODY ? ledger : progress.readable()) != null
                 && hashes.verdict() == StateHashes.Verdict.TRUSTED
                 && !progress.mayLackForkFiles()
+&& !damage.needsRepair()
+&& !environment.awaitsDirectLink()
                 && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();
@@ -171,6 +182,7 @@ public final class StatusReport {
         gauges.putAll(room.gauges());
         gauges.putAll(history.gauges());
         totals.put("entries", core.commitIndex());
+totals.put("damaged_reads", damage.count());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
         gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
         gauges.put("rules_version", ledger == null ? 0L : ledger.version().number());

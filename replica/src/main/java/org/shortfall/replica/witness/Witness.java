@@ -1,5 +1,8 @@
 package org.shortfall.replica.witness;
 
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.prices.WitnessClock;
+import org.shortfall.storage.DamagedFileException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -48,6 +51,7 @@ public final class Witness implements ShardMember {
     private final Environment environment;
     private final DataFolder folder;
     private final WitnessFiles files;
+private final WitnessClock time;
     private final Journal journal;
     private final JournalWriter writer;
     private final Sequencer sequencer;
@@ -78,6 +82,7 @@ public final class Witness implements ShardMember {
         this.clock = clock;
         this.environment = environment;
         files = new WitnessFiles(folder);
+time = new WitnessClock(clock);
         Recovered recovered = Recovered.ofWitness(folder, settings, threads.files(), environment::log);
         journal = recovered.journal();
         writer = new JournalWriter(journal, threads.journal(), this::onDurable);
@@ -105,14 +110,18 @@ long freeBytes = folder.freeBytes();
         return sequencer.tick(nowNs);
     }
 
-    /** Replicas send their other topics to whoever leads, and a witness has no use for them. */
+    /** Replicas send their other topics to whoever leads, and a witness has no use for them. It only tells the time. */
     @Override
     public void onPeerMessage(int member, byte[] message) {
         try {
             if (Topic.of(message) == Topic.SEQUENCER) {
                 sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
-            }
-        } catch (InvalidInputException | MalformedException e) {
+} else if (Topic.of(message) == Topic.PRICES) {
+ByteReader in = new ByteReader(message, 1, message.length - 1);
+// The asker checks the header, which says how it names instruments, against its own.
+byte[] header = in.raw(Integer.BYTES);
+time.answer(in.raw(in.remaining())).ifPresent(pong -> environment.send(member, Topic.PRICES.wrap(List.of(header, pong)), false));
+} } catch (InvalidInputException | MalformedException e) {
             if (!hasLoggedUnreadable) {
                 hasLoggedUnreadable = true;
                 environment.log("dropped a message from " + names.get(member) + ": " + e.getMessage());
@@ -189,8 +198,12 @@ long freeBytes = folder.freeBytes();
         @Override
         public void readEntries(EntryRead read) {
             threads.files().execute(() -> {
-                files.fill(read);
+                try {
+files.fill(read);
                 threads.sequencer().execute(() -> sequencer.onEntriesRead(read));
+} catch (DamagedFileException e) {
+threads.sequencer().execute(() -> environment.rebuild(String.valueOf(e.getMessage())));
+}
             });
         }
 
