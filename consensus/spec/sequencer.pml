@@ -19,12 +19,13 @@
  * With NEW_DISKS the shard starts as init made it. A node that has not voted, taken an entry or been verified stores no term.
  *
  * With REPLACEMENT a verified boot may hang in place of stopping, and go on beside its successor. It votes, with the log that it had, for any
- * peer that has not fenced it. A peer fences it on meeting a later boot, or a peer that has, and only a bad disk forgets that. It does not lead or vouch.
+ * peer that has not fenced it. A peer fences it on meeting a later boot, or a peer that has, and only a bad disk forgets that. It does not lead.
+ * It may vouch, but meets no partner that has a bad disk. The code knows a disk for bad unless it is an image of a whole machine.
  * The successor's disk lacks those votes, so it counts as the one bad disk until it is verified.
  *
  * MARKS and PEER_VOUCHES_UNASKED are rules that the code does not have. journal/bugs/waits-with-two-sites-running.md says why.
  *
- * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
+ * Left out: a boot that is restored from an image of its memory (MemoryImageTest), a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
  * exchanges is one step here. A new term reaches the disk at once, with all earlier writes. An empty or damaged disk is
  * just an old one that nobody knows about.
  */
@@ -114,12 +115,18 @@ byte hung = NOBODY;
 byte hungLog;
 byte hungTerm;
 byte hungBoundTo;
+byte hungHeldFrom;
 byte fenced; /* a bit for each peer that refuses the hung boot */
 #define HAS_FENCED(p) (fenced & (1 << (p)))
+#ifdef HUNG_MEETS_LOST_DISK
+#define HUNG_MEETS(p) true
+#else
+#define HUNG_MEETS(p) (hungBoundTo != (p) || badDisk != (p))
+#endif
 #ifdef NO_FENCE
 #define TAKES_HUNG(p) (hung != NOBODY && hung != (p))
 #else
-#define TAKES_HUNG(p) (hung != NOBODY && hung != (p) && !HAS_FENCED(p))
+#define TAKES_HUNG(p) (hung != NOBODY && hung != (p) && !HAS_FENCED(p) && HUNG_MEETS(p))
 #endif
 #endif
 #ifdef FOUNDING
@@ -615,7 +622,10 @@ active [3] proctype Machine() {
     :: d_step { MAY_RESTART -> restart(ME) }
 #ifdef REPLACEMENT
     :: d_step { MAY_RESTART && hung == NOBODY && badDisk == NOBODY && node[ME].verified && !node[ME].pledged ->
-            hung = ME; badDisk = ME; hungLog = node[ME].disk; hungTerm = node[ME].term; hungBoundTo = node[ME].boundTo; restart(ME) }
+            hung = ME; badDisk = ME; hungLog = node[ME].disk; hungTerm = node[ME].term; hungBoundTo = node[ME].boundTo;
+           hungHeldFrom = node[ME].heldFrom; restart(ME) }
+    :: d_step { TAKES_HUNG(ME) && node[ME].unheard && hungHeldFrom == ME ->
+           enter(ME, hungTerm); node[ME].spent = true; node[ME].boundTo = hung; node[ME].unheard = 0; settle() }
     /* A boot that starts may hear the hung one in place of its successor. */
     :: d_step { TAKES_HUNG(ME) && (node[ME].unheard & (1 << hung)) ->
             enter(ME, hungTerm); node[ME].spent = true; node[ME].unheard = node[ME].unheard & ~(1 << hung); settle() }

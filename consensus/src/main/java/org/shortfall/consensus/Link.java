@@ -121,7 +121,11 @@ private long greetedAt = AwakeClock.NEVER;
         send(message, standing.term());
     }
 
-    void send(Message message, long term) {
+    void send(Message message, boolean urgent) {
+send(message, standing.term(), urgent);
+}
+
+void send(Message message, long term) {
         send(message, term, message.urgent());
     }
 

@@ -20,6 +20,7 @@ final class Progress {
     private static final long REORDERING_NS = 4 * MS;
     private static final long PROBE_MARGIN_NS = 15 * MS;
     private static final long UNKNOWN = -1;
+private static final long MOST_OVERTAKING_BYTES = 2 * Host.MOST_URGENT_BYTES;
 
     private final Link link;
     private final EntryLog log;
@@ -150,9 +151,9 @@ final class Progress {
             return;
         } else if (lost) {
             long through = Math.min(latest.gapEnd(), sentIndex);
-            for (long after = matchIndex; after < through; ) {
-                after = sendBatch(after, through);
-            }
+            // The entries that fill a narrow link are of no use to the follower until it has these, so a small repair overtakes them.
+boolean overtakes = log.bytesBetween(matchIndex, through) <= MOST_OVERTAKING_BYTES;
+for (long after = matchIndex; after < through; ) { after = overtakes ? sendAhead(after, through) : sendBatch(after, through); }
             pass++;
         }
         sendBatch(sentIndex, sentIndex);
@@ -243,7 +244,14 @@ final class Progress {
         return read.lastIndex();
     }
 
-    private long sendBatch(long after, long through) {
+    private long sendAhead(long after, long through) {
+Append append = batch(after, log.batchEnd(after, through, Host.MOST_URGENT_BYTES));
+long end = after + append.entries().size();
+link.send(append, log.bytesBetween(after, end) <= Host.MOST_URGENT_BYTES);
+return end;
+}
+
+private long sendBatch(long after, long through) {
         Append append = batch(after, through);
         link.send(append);
         return after + append.entries().size();
