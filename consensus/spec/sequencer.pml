@@ -121,7 +121,7 @@ byte fenced; /* a bit for each peer that refuses the hung boot */
 #ifdef HUNG_MEETS_LOST_DISK
 #define HUNG_MEETS(p) true
 #else
-#define HUNG_MEETS(p) (hungBoundTo != (p) || badDisk != (p))
+#define HUNG_MEETS(p) ((hungBoundTo != (p) && hungHeldFrom != (p)) || badDisk != (p))
 #endif
 #ifdef NO_FENCE
 #define TAKES_HUNG(p) (hung != NOBODY && hung != (p))

@@ -148,10 +148,10 @@ record JournalTimes(History history, ReplayStores stores, Recording recording, K
     }
 
     long unbrokenSinceNs() {
-return history.afterNewestGap().map(snapshot -> markOf(snapshot).timeNs).orElseGet(this::earliestNs);
-}
+        return history.afterNewestGap().map(snapshot -> markOf(snapshot).timeNs).orElseGet(this::earliestNs);
+    }
 
-/** The time of the first position that the files still have, or zero if there is none yet. */
+    /** The time of the first position that the files still have, or zero if there is none yet. */
     long earliestNs() {
         if (!history.hasFirstEntry()) {
             // If all are damaged, the first says so.

@@ -64,10 +64,10 @@ record Recording(Runnable checkpoint) {
     }
 
     static void apply(Entry entry, ShardState state) {
-InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body()));
-}
+        InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body()));
+    }
 
-/** Restores only the first chunks of a snapshot, and closes it. */
+    /** Restores only the first chunks of a snapshot, and closes it. */
     static void restoreWhile(InputStream snapshot, ShardState state, Predicate<ShardState> goesOn) {
         try (snapshot) {
             for (byte[] chunk; goesOn.test(state) && (chunk = SnapshotChunks.read(snapshot)) != null; ) {

@@ -185,20 +185,20 @@ class AuditTest {
     }
 
     @Test
-void historyReachesBackOnlyToItsNewestGap() {
-try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
-files.commit(new EntryTime(SECONDS.toNanos(1)));
-files.commit(records(cash(1, "A", 1, "USD")));
-assertThat(Audit.of(data, null).isWhole()).isTrue();
-files.miss(new EntryTime(SECONDS.toNanos(9)));
-files.miss(records(cash(2, "A", 1, "USD")));
-files.catchUpFromPeer();
-}
-assertThat(Audit.of(data, null).isWhole()).isFalse();
-assertThat(Audit.of(data, null).earliestTimeNs()).isEqualTo(SECONDS.toNanos(9));
-}
+    void historyReachesBackOnlyToItsNewestGap() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(new EntryTime(SECONDS.toNanos(1)));
+            files.commit(records(cash(1, "A", 1, "USD")));
+            assertThat(Audit.of(data, null).isWhole()).isTrue();
+            files.miss(new EntryTime(SECONDS.toNanos(9)));
+            files.miss(records(cash(2, "A", 1, "USD")));
+            files.catchUpFromPeer();
+        }
+        assertThat(Audit.of(data, null).isWhole()).isFalse();
+        assertThat(Audit.of(data, null).earliestTimeNs()).isEqualTo(SECONDS.toNanos(9));
+    }
 
-@Test
+    @Test
     void aTimeFindsTheLastPositionJournaledByThenFromWhicheverSnapshot() {
         long second = 1_000_000_000;
         try (NodeFiles files = new NodeFiles(

@@ -56,10 +56,10 @@ class WitnessesIT {
             assertThatThrownBy(() -> Node.start(ofThree, "a1")).hasMessageContaining("lists no witnesses");
             cluster.output("seed-witnesses", "b1");
             // On real hosts, only the data folders go to the witnesses.
-for (String witness : List.of("b1-w1", "b1-w2", "c1-w1", "c1-w2")) {
-Files.deleteIfExists(cluster.path.resolve(witness + ".high-water"));
-}
-lose(cluster, "a1", "a1-w1", "a1-w2");
+            for (String witness : List.of("b1-w1", "b1-w2", "c1-w1", "c1-w2")) {
+                Files.deleteIfExists(cluster.path.resolve(witness + ".high-water"));
+            }
+            lose(cluster, "a1", "a1-w1", "a1-w2");
             cluster.up();
             for (String site : UpCluster.SITES) {
                 assertThat(cluster.exported(site)).isEqualTo(saved);

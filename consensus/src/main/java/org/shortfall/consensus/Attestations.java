@@ -19,7 +19,7 @@ final class Attestations {
     private final Voter voter;
     private final Standing standing;
     private final Roles roles;
-private final Standstill standstill;
+    private final Standstill standstill;
 
     /** The operator has vouched only for the disks under these boots. */
     private final Set<Long> witnessBoots = new HashSet<>();
@@ -29,7 +29,7 @@ private final Standstill standstill;
     private @Nullable Attestation taken;
 
     Attestations(Voter voter, Roles roles, Standstill standstill) {
-this.standstill = standstill;
+        this.standstill = standstill;
         this.voter = voter;
         this.standing = voter.standing();
         this.roles = roles;
@@ -39,7 +39,7 @@ this.standstill = standstill;
         return !standing.verified()
                 || voter.partnership().missingPartner() != Sequencer.NOBODY
                 || roles.sites().missesPairedSite()
-|| standstill.isInDoubt()
+                || standstill.isInDoubt()
                 || (roles.leader() == Sequencer.NOBODY && hasWitnessThatIs(Trust.UNVERIFIED))
                 || needsDamagedWitness();
     }
@@ -82,7 +82,7 @@ this.standstill = standstill;
     }
 
     private void apply() {
-standstill.end();
+        standstill.end();
         if (!standing.verified()) {
             voter.fencing().onAttested();
             standing.fixFloor();

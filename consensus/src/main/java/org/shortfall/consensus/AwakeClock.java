@@ -27,11 +27,11 @@ final class AwakeClock {
     }
 
     /** Returns the real time since the last call. */
-long advanceTo(long nowNs) {
+    long advanceTo(long nowNs) {
         long stepNs = Math.max(0, nowNs - realNs);
         realNs += stepNs;
         awakeNs += Math.min(stepNs, Math.max(HEARTBEAT_NS, wakeAtNs - awakeNs) + LATENESS_NS);
-return stepNs;
+        return stepNs;
     }
 
     long now() {

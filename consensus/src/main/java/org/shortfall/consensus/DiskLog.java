@@ -92,10 +92,11 @@ final class DiskLog {
         return writeNumber <= durableWrite;
     }
 
-    long lastWrite() { return lastWrite;
-}
+    long lastWrite() {
+        return lastWrite;
+    }
 
-long durableIndex() {
+    long durableIndex() {
         return durableIndex;
     }
 

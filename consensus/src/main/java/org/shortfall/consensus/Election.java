@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import java.util.stream.Stream;
 import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Claim;
 import org.shortfall.consensus.Message.PreVote;
@@ -150,10 +150,10 @@ final class Election {
             voter.giveUpHistory();
         }
         // A replica that is not heard may yet bring the snapshot that makes these entries usable.
-if (isStrandedWitness() && replicasLogEnds().count() == Quorum.SITES) {
-voter.giveUpHistory();
-}
-if (ballot != null) {
+        if (isStrandedWitness() && replicasLogEnds().count() == Quorum.SITES) {
+            voter.giveUpHistory();
+        }
+        if (ballot != null) {
             repeat(ballot);
         }
         if (ballot == null) {
@@ -215,18 +215,20 @@ if (ballot != null) {
     }
 
     /** In a recovery, whether no replica's log reaches the start of this witness's. If it won, nobody could take its entries. */
-private boolean isStrandedWitness() {
-return voter.isWitness() && !Eras.areOneHistory(voter.log().end(), standing.term())
-&& replicasLogEnds().allMatch(end -> end.index() < voter.log().baseIndex());
-}
+    private boolean isStrandedWitness() {
+        return voter.isWitness()
+                && !Eras.areOneHistory(voter.log().end(), standing.term())
+                && replicasLogEnds().allMatch(end -> end.index() < voter.log().baseIndex());
+    }
 
-private Stream<LogEnd> replicasLogEnds() {
-return preVotes.entrySet().stream()
-.filter(heard -> !Quorum.isWitness(heard.getKey()) && clock.since(heard.getValue().at()) < voter.detector().doubtNs())
-.map(heard -> heard.getValue().preVote().logEnd());
-}
+    private Stream<LogEnd> replicasLogEnds() {
+        return preVotes.entrySet().stream()
+                .filter(heard -> !Quorum.isWitness(heard.getKey())
+                        && clock.since(heard.getValue().at()) < voter.detector().doubtNs())
+                .map(heard -> heard.getValue().preVote().logEnd());
+    }
 
-private boolean peersCanDoWithoutDisk() {
+    private boolean peersCanDoWithoutDisk() {
         return partnership.partner() != Sequencer.NOBODY
                 || voter.links().stream().allMatch(link -> link.everHeard() && link.peerTrust() != Trust.DAMAGED);
     }
@@ -391,7 +393,7 @@ private boolean peersCanDoWithoutDisk() {
                 && !standing.abstains()
                 && !standing.isUntraced()
                 && !awaitsFounding()
-&& !isStrandedWitness();
+                && !isStrandedWitness();
         return new PreVote(
                 forTerm,
                 sites.leastLogEnd(),

@@ -31,12 +31,12 @@ import org.shortfall.consensus.Message.VoteScope;
  * @param steps null in a heartbeat, and for a recipient that reads only the plain format
  */
 record Envelope(long linkId, long term, @Nullable Steps steps, Message message) {
-private static final int VERSION = 2;
-private static final int VERSION_WITH_STEPS = 3;
+    private static final int VERSION = 2;
+    private static final int VERSION_WITH_STEPS = 3;
 
-Envelope(long linkId, long term, Message message) {
-this(linkId, term, null, message);
-}
+    Envelope(long linkId, long term, Message message) {
+        this(linkId, term, null, message);
+    }
 
     List<byte[]> encode() {
         WireWriter out = switch (message) {
@@ -88,13 +88,17 @@ this(linkId, term, null, message);
     static Envelope decode(ByteBuffer bytes) {
         WireReader in = new WireReader(bytes, "sequencer message");
         boolean hasSteps = in.isOfVersion(VERSION_WITH_STEPS);
-int kind = in.kind(hasSteps ? VERSION_WITH_STEPS : VERSION);
-        return in.finish(new Envelope(in.id(), in.number(), hasSteps ? new Steps(in.number(), in.number()) : null, readMessage(kind, in)));
+        int kind = in.kind(hasSteps ? VERSION_WITH_STEPS : VERSION);
+        return in.finish(new Envelope(
+                in.id(), in.number(), hasSteps ? new Steps(in.number(), in.number()) : null, readMessage(kind, in)));
     }
 
     private WireWriter head(int kind) {
-        WireWriter out = new WireWriter(steps == null ? VERSION : VERSION_WITH_STEPS).kind(kind).id(linkId).numbers(term);
-return steps == null ? out : out.numbers(steps.ofSender(), steps.ofRecipient());
+        WireWriter out = new WireWriter(steps == null ? VERSION : VERSION_WITH_STEPS)
+                .kind(kind)
+                .id(linkId)
+                .numbers(term);
+        return steps == null ? out : out.numbers(steps.ofSender(), steps.ofRecipient());
     }
 
     private WireWriter writeHello(Hello hello) {

@@ -38,7 +38,7 @@ final class Following {
 
     private History history;
     private long matchIndex;
-private long leaderBaseIndex;
+    private long leaderBaseIndex;
     private long leaderCommitIndex;
     private long leaderDurableIndex;
     private long barrierIndex = Long.MAX_VALUE;
@@ -47,7 +47,7 @@ private long leaderBaseIndex;
     private boolean provenInTerm;
     private boolean ackOwed;
     private boolean pollOwed;
-private boolean copyOwed;
+    private boolean copyOwed;
     private long ackedDurableIndex;
     private long ackedGapEnd;
 
@@ -124,9 +124,9 @@ private boolean copyOwed;
     void advance() {
         matchIndex = Math.max(matchIndex, log.commitIndex());
         standing.setOutOfReach(matchIndex < leaderBaseIndex);
-if (!fetch.installing()) {
+        if (!fetch.installing()) {
             takeEntries();
-copyFromWitnesses();
+            copyFromWitnesses();
             verifyIfPastBarrier();
             commit();
         }
@@ -158,12 +158,12 @@ copyFromWitnesses();
     private void takeOffer(SnapshotOffer offer) {
         if (Quorum.isWitness(voter.self())) {
             leaderBaseIndex = offer.baseIndex();
-Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
+            Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
             if (start.index() >= offer.baseIndex()) {
                 fetch.onOffer(leader, start);
             } else {
                 copyOwed = true;
-// The next checkpoint may never be committed without this witness.
+                // The next checkpoint may never be committed without this witness.
                 voter.links().stream()
                         .filter(link -> !Quorum.isWitness(link.peer()))
                         .forEach(link -> link.send(new SnapshotWanted(offer.baseIndex() - 1)));
@@ -181,23 +181,27 @@ Snapshot start = snapshots.ofReplicas().reachedAtTwoSites();
     }
 
     /** While fewer than two sites have whole snapshots, a witness may skip no entry that the other witnesses still keep. */
-private void copyFromWitnesses() {
-if (copyOwed && matchIndex < leaderBaseIndex && hasRoom() && !fetch.entries().isBusy()
-&& log.bytesBetween(durableIndex(), matchIndex) < voter.settings().windowBytes()) {
-copyOwed = false;
-long term = standing.term();
-fetch.entries().begin(matchIndex, result -> {
-if (result.entries() != null) {
-early.add(result.entries());
-copyOwed = true;
-} else if (result.earliestStart() != null && standing.term() == term) {
-fetch.onOffer(leader, result.earliestStart());
-}
-});
-}
-}
+    private void copyFromWitnesses() {
+        if (copyOwed
+                && matchIndex < leaderBaseIndex
+                && hasRoom()
+                && !fetch.entries().isBusy()
+                && log.bytesBetween(durableIndex(), matchIndex)
+                        < voter.settings().windowBytes()) {
+            copyOwed = false;
+            long term = standing.term();
+            fetch.entries().begin(matchIndex, result -> {
+                if (result.entries() != null) {
+                    early.add(result.entries());
+                    copyOwed = true;
+                } else if (result.earliestStart() != null && standing.term() == term) {
+                    fetch.onOffer(leader, result.earliestStart());
+                }
+            });
+        }
+    }
 
-private void onAppend(Append append) {
+    private void onAppend(Append append) {
         leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
         ackOwed |= append.entries().isEmpty();
         pass = Math.max(pass, append.pass());
@@ -212,10 +216,10 @@ private void onAppend(Append append) {
     private void onHeartbeat(Heartbeat heartbeat) {
         onNotice(heartbeat.notice());
         barrierIndex = heartbeat.barrierIndex();
-if (voter.isWitness() && standing.isPaused()) {
-// A later start for its log is what gives a full witness room.
-fetch.onOffer(leader, snapshots.ofReplicas().reachedAtTwoSites());
-}
+        if (voter.isWitness() && standing.isPaused()) {
+            // A later start for its log is what gives a full witness room.
+            fetch.onOffer(leader, snapshots.ofReplicas().reachedAtTwoSites());
+        }
         if (heartbeat.echoedStamp() > 0) {
             provenInTerm = true;
             voter.reads().onProof(heartbeat.echoedStamp(), heartbeat.readIndex());

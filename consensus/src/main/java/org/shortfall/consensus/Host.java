@@ -7,8 +7,8 @@ import java.util.List;
  * back into the sequencer: queue the answer instead.
  */
 public interface Host {
-/** The most that an urgent message holds, apart from its headers. */
-int MOST_URGENT_BYTES = 59_000;
+    /** The most that an urgent message holds, apart from its headers. */
+    int MOST_URGENT_BYTES = 59_000;
 
     /**
      * Sends a message, which may be lost, delayed, duplicated or reordered.

@@ -28,12 +28,12 @@ final class Link {
     private static final long ALL_URGENT_FOR_NS = 250 * MS;
 
     /**
- * The high half of every nonce, by which a peer knows that this boot reads {@link Steps} and serves {@link StoredEntries}. A release that
- * does neither echoes a nonce unread, and would refuse a greeting with one more field.
- */
-private static final long NONCE_MARK = 0x53746570L;
+     * The high half of every nonce, by which a peer knows that this boot reads {@link Steps} and serves {@link StoredEntries}. A release that
+     * does neither echoes a nonce unread, and would refuse a greeting with one more field.
+     */
+    private static final long NONCE_MARK = 0x53746570L;
 
-private final int peer;
+    private final int peer;
     private final long ownBoot;
     private final Host host;
     private final AwakeClock clock;
@@ -49,12 +49,12 @@ private final int peer;
     private long ownNonce;
     private long peerBoot;
     private long peerNonce;
-private boolean peerIsMarked;
-private long peerSteps;
+    private boolean peerIsMarked;
+    private long peerSteps;
     private Trust peerTrust = Trust.UNVERIFIED;
     private long heardAt = AwakeClock.NEVER;
     private long offeredVoteAt = AwakeClock.NEVER;
-private long greetedAt = AwakeClock.NEVER;
+    private long greetedAt = AwakeClock.NEVER;
     private boolean peerAble;
     private boolean isOwedVouchingStep;
     private boolean wasMetBeforeFencing;
@@ -122,10 +122,10 @@ private long greetedAt = AwakeClock.NEVER;
     }
 
     void send(Message message, boolean urgent) {
-send(message, standing.term(), urgent);
-}
+        send(message, standing.term(), urgent);
+    }
 
-void send(Message message, long term) {
+    void send(Message message, long term) {
         send(message, term, message.urgent());
     }
 
@@ -143,8 +143,8 @@ void send(Message message, long term) {
 
     private void send(Message message, long term, boolean urgent) {
         // Heartbeats are most of an idle link's traffic, and each entry or greeting has the counts.
-Steps steps = peerIsMarked && !(message instanceof Message.Heartbeat) ? new Steps(ownSteps(), peerSteps) : null;
-host.send(peer, new Envelope(outgoingId(), term, steps, message).encode(), urgent);
+        Steps steps = peerIsMarked && !(message instanceof Message.Heartbeat) ? new Steps(ownSteps(), peerSteps) : null;
+        host.send(peer, new Envelope(outgoingId(), term, steps, message).encode(), urgent);
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -174,32 +174,32 @@ host.send(peer, new Envelope(outgoingId(), term, steps, message).encode(), urgen
         peerAble = false;
         isOwedVouchingStep = true;
         wasMetBeforeFencing = !fencing.isOn();
-peerIsMarked = hello.nonce() >>> Integer.SIZE == NONCE_MARK;
-peerSteps = 0;
-renewNonce();
-}
+        peerIsMarked = hello.nonce() >>> Integer.SIZE == NONCE_MARK;
+        peerSteps = 0;
+        renewNonce();
+    }
 
-boolean servesStoredEntries() {
-return Quorum.isWitness(peer) && peerIsMarked && audible() && peerTrust == Trust.VERIFIED;
-}
+    boolean servesStoredEntries() {
+        return Quorum.isWitness(peer) && peerIsMarked && audible() && peerTrust == Trust.VERIFIED;
+    }
 
-void renewNonce() {
-ownNonce = NONCE_MARK << Integer.SIZE | random.nextLong() >>> Integer.SIZE;
-}
+    void renewNonce() {
+        ownNonce = NONCE_MARK << Integer.SIZE | random.nextLong() >>> Integer.SIZE;
+    }
 
-/** Whether the sender has taken a greeting of this boot's since the nonce was last renewed. */
-boolean isEchoedBy(Hello hello) {
-return hello.echoedNonce() == ownNonce;
-}
+    /** Whether the sender has taken a greeting of this boot's since the nonce was last renewed. */
+    boolean isEchoedBy(Hello hello) {
+        return hello.echoedNonce() == ownNonce;
+    }
 
-boolean hasSeenThisBootFurtherOn(Envelope envelope) {
-Steps steps = envelope.steps();
-return steps != null && steps.ofRecipient() > ownSteps() && envelope.linkId() == linkId(peerBoot, ownBoot);
-}
+    boolean hasSeenThisBootFurtherOn(Envelope envelope) {
+        Steps steps = envelope.steps();
+        return steps != null && steps.ofRecipient() > ownSteps() && envelope.linkId() == linkId(peerBoot, ownBoot);
+    }
 
-private long ownSteps() {
-return disk.lastWrite() + partnership.serial();
-}
+    private long ownSteps() {
+        return disk.lastWrite() + partnership.serial();
+    }
 
     /**
      * A boot that this one has never met, and that has heard this node all the same, heard an earlier boot of it. So it ran before the peer's
@@ -222,12 +222,12 @@ return disk.lastWrite() + partnership.serial();
             return false;
         }
         if (envelope.steps() != null) {
-peerSteps = Math.max(peerSteps, envelope.steps().ofSender());
-}
-if (envelope.message() instanceof Message.PreVote preVote) {
-offeredVoteAt = preVote.standing() ? clock.now() : AwakeClock.NEVER;
-}
-heardAt = clock.now();
+            peerSteps = Math.max(peerSteps, envelope.steps().ofSender());
+        }
+        if (envelope.message() instanceof Message.PreVote preVote) {
+            offeredVoteAt = preVote.standing() ? clock.now() : AwakeClock.NEVER;
+        }
+        heardAt = clock.now();
         inTouchAtUpNs = peerAble ? clock.upNs() : inTouchAtUpNs;
         return true;
     }
@@ -290,11 +290,11 @@ heardAt = clock.now();
     }
 
     /** Whether the peer could vote for this node. A witness that can store no more entries still can. */
-boolean mayVote() {
-return inTouch() || clock.since(offeredVoteAt) < AUDIBLE_FOR_NS;
-}
+    boolean mayVote() {
+        return inTouch() || clock.since(offeredVoteAt) < AUDIBLE_FOR_NS;
+    }
 
-boolean isVerifiedAndInTouch() {
+    boolean isVerifiedAndInTouch() {
         return inTouch() && peerTrust == Trust.VERIFIED;
     }
 

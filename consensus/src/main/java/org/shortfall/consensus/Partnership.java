@@ -62,11 +62,11 @@ final class Partnership {
     }
 
     /** How many offers and withdrawals this boot has made. */
-long serial() {
-return serial;
-}
+    long serial() {
+        return serial;
+    }
 
-/** Whether each of a pair holds the other's promise. Only then may either restart. */
+    /** Whether each of a pair holds the other's promise. Only then may either restart. */
     boolean isPaired() {
         return partner != NOBODY && heldFrom == partner && heard[partner].vouches();
     }
@@ -82,11 +82,11 @@ return serial;
     }
 
     /** Whether that peer could let a later boot of this member start without the third. */
-boolean mayVouchForNextBoot(int peer) {
-return partner == peer || heard[peer].vouches();
-}
+    boolean mayVouchForNextBoot(int peer) {
+        return partner == peer || heard[peer].vouches();
+    }
 
-boolean vouchesFor(int peer) {
+    boolean vouchesFor(int peer) {
         return heldFrom == peer || heldFromHasStopped;
     }
 

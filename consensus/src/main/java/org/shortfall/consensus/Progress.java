@@ -20,7 +20,7 @@ final class Progress {
     private static final long REORDERING_NS = 4 * MS;
     private static final long PROBE_MARGIN_NS = 15 * MS;
     private static final long UNKNOWN = -1;
-private static final long MOST_OVERTAKING_BYTES = 2 * Host.MOST_URGENT_BYTES;
+    private static final long MOST_OVERTAKING_BYTES = 2 * Host.MOST_URGENT_BYTES;
 
     private final Link link;
     private final EntryLog log;
@@ -86,8 +86,8 @@ private static final long MOST_OVERTAKING_BYTES = 2 * Host.MOST_URGENT_BYTES;
             if (latest.matchIndex() > matchIndex
                     || matchIndex == sentIndex
                     || !latest.stage().verified()
-// A full witness would take no entries from another leader either.
-|| (Quorum.isWitness(link.peer()) && !link.inTouch())) {
+                    // A full witness would take no entries from another leader either.
+                    || (Quorum.isWitness(link.peer()) && !link.inTouch())) {
                 movedAt = clock.now();
             }
             matchIndex = Math.max(matchIndex, latest.matchIndex());
@@ -151,9 +151,12 @@ private static final long MOST_OVERTAKING_BYTES = 2 * Host.MOST_URGENT_BYTES;
             return;
         } else if (lost) {
             long through = Math.min(latest.gapEnd(), sentIndex);
-            // The entries that fill a narrow link are of no use to the follower until it has these, so a small repair overtakes them.
-boolean overtakes = log.bytesBetween(matchIndex, through) <= MOST_OVERTAKING_BYTES;
-for (long after = matchIndex; after < through; ) { after = overtakes ? sendAhead(after, through) : sendBatch(after, through); }
+            // The entries that fill a narrow link are of no use to the follower until it has these, so a small repair
+            // overtakes them.
+            boolean overtakes = log.bytesBetween(matchIndex, through) <= MOST_OVERTAKING_BYTES;
+            for (long after = matchIndex; after < through; ) {
+                after = overtakes ? sendAhead(after, through) : sendBatch(after, through);
+            }
             pass++;
         }
         sendBatch(sentIndex, sentIndex);
@@ -245,13 +248,13 @@ for (long after = matchIndex; after < through; ) { after = overtakes ? sendAhead
     }
 
     private long sendAhead(long after, long through) {
-Append append = batch(after, log.batchEnd(after, through, Host.MOST_URGENT_BYTES));
-long end = after + append.entries().size();
-link.send(append, log.bytesBetween(after, end) <= Host.MOST_URGENT_BYTES);
-return end;
-}
+        Append append = batch(after, log.batchEnd(after, through, Host.MOST_URGENT_BYTES));
+        long end = after + append.entries().size();
+        link.send(append, log.bytesBetween(after, end) <= Host.MOST_URGENT_BYTES);
+        return end;
+    }
 
-private long sendBatch(long after, long through) {
+    private long sendBatch(long after, long through) {
         Append append = batch(after, through);
         link.send(append);
         return after + append.entries().size();

@@ -1,9 +1,9 @@
 package org.shortfall.consensus;
 
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Ack;
@@ -45,10 +45,10 @@ public final class Sequencer {
     private final SnapshotServer snapshots;
     private final SnapshotFetch fetch;
     private final StoredEntries stored;
-private final Roles roles;
+    private final Roles roles;
     private final Attestations attestations;
-private final Standstill standstill;
-private boolean isFromImage;
+    private final Standstill standstill;
+    private boolean isFromImage;
     private int reportedLeader = NOBODY;
     private long reportedTerm;
     private long retiredAt;
@@ -60,9 +60,9 @@ private boolean isFromImage;
         snapshots = new SnapshotServer(voter, start.snapshot());
         fetch = new SnapshotFetch(voter, snapshots);
         stored = new StoredEntries(voter, snapshots);
-roles = new Roles(voter, snapshots, fetch);
+        roles = new Roles(voter, snapshots, fetch);
         standstill = new Standstill(voter);
-attestations = new Attestations(voter, roles, standstill);
+        attestations = new Attestations(voter, roles, standstill);
     }
 
     /**
@@ -75,7 +75,7 @@ attestations = new Attestations(voter, roles, standstill);
         voter.detector().shrinkIfDue();
         watchLog();
         roles.checkTimers();
-fetch.entries().checkTimer();
+        fetch.entries().checkTimer();
         voter.links().forEach(Link::greetIfDue);
         advance();
         voter.disk().markCommitIfDue();
@@ -89,7 +89,11 @@ fetch.entries().checkTimer();
         Link link = voter.link(from);
         Envelope envelope = Envelope.decode(message);
         passTime(nowNs);
-        if (voter.fencing().isReplaced() || findsItselfRestored(link, envelope) || !standstill.admits(link, envelope.message())) { return; }
+        if (voter.fencing().isReplaced()
+                || findsItselfRestored(link, envelope)
+                || !standstill.admits(link, envelope.message())) {
+            return;
+        }
         if (envelope.message() instanceof Hello hello && !screen(link, hello)) {
             return;
         }
@@ -230,29 +234,31 @@ fetch.entries().checkTimer();
     }
 
     /** Whether the host has every file that the latest snapshot relies on. Only then do witnesses count that snapshot as this site's copy. */
-public void setHasSnapshotFiles(boolean has) {
-snapshots.setHasFiles(has);
-}
+    public void setHasSnapshotFiles(boolean has) {
+        snapshots.setHasFiles(has);
+    }
 
-/** Whether a witness that can store nothing is waiting for whole snapshots. */
-public boolean isSnapshotAwaited() {
-return snapshots.isAwaited();
-}
+    /** Whether a witness that can store nothing is waiting for whole snapshots. */
+    public boolean isSnapshotAwaited() {
+        return snapshots.isAwaited();
+    }
 
-/**
- * For a replica that must make lost files again: asks the witnesses for the next entries after a committed one. Make one call at a time.
- * {@code done} must not call the sequencer.
- */
-public void fetchWitnessed(long afterIndex, long itsTerm, Consumer<WitnessedEntries> done) {
-fetch.entries().begin(afterIndex, result -> {
-Append append = result.entries();
-done.accept(append != null && append.previous().term() == itsTerm
-? new WitnessedEntries(append.entries(), false)
-: new WitnessedEntries(List.of(), result.earliestStart() != null && result.haveAllAnswered()));
-});
-}
+    /**
+     * For a replica that must make lost files again: asks the witnesses for the next entries after a committed one. Make one call at a time.
+     * {@code done} must not call the sequencer.
+     */
+    public void fetchWitnessed(long afterIndex, long itsTerm, Consumer<WitnessedEntries> done) {
+        fetch.entries().begin(afterIndex, result -> {
+            Append append = result.entries();
+            done.accept(
+                    append != null && append.previous().term() == itsTerm
+                            ? new WitnessedEntries(append.entries(), false)
+                            : new WitnessedEntries(
+                                    List.of(), result.earliestStart() != null && result.haveAllAnswered()));
+        });
+    }
 
-/** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
+    /** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
     public void setAwaitsFirstState(boolean awaits) {
         voter.standing().setAwaitsFirstState(awaits);
     }
@@ -331,8 +337,8 @@ done.accept(append != null && append.previous().term() == itsTerm
      */
     public @Nullable Snapshot laterLogStart() {
         EntryLog log = voter.log();
-        boolean hasRoom = !voter.standing().isPaused() &&
-                log.bytesAfter(snapshots.latest().index()) < voter.settings().maxLogBytes() / 2;
+        boolean hasRoom = !voter.standing().isPaused()
+                && log.bytesAfter(snapshots.latest().index()) < voter.settings().maxLogBytes() / 2;
         Snapshot start = hasRoom
                 ? snapshots.ofReplicas().reachedAtAllSites()
                 : snapshots.ofReplicas().reachedAtTwoSites();
@@ -342,7 +348,7 @@ done.accept(append != null && append.previous().term() == itsTerm
 
     /** Answers {@link Host#readEntries}, whether or not all the entries were found. */
     public void onEntriesRead(EntryRead read) {
-stored.onRead(read);
+        stored.onRead(read);
         Leadership leadership = roles.leadership();
         if (leadership != null) {
             leadership.follower(read.peer()).onRead(read);
@@ -470,7 +476,12 @@ stored.onRead(read);
      * overlooks that while a replica is far behind: a site that returns gets its links back one at a time, and has no clients yet.
      */
     public void setDetoured(boolean detoured) {
-        voter.standing().setDetoured(detoured && roles.followers().stream().filter(follower -> !Quorum.isWitness(follower.link().peer())).noneMatch(Progress::isFarBehind));
+        voter.standing()
+                .setDetoured(detoured
+                        && roles.followers().stream()
+                                .filter(follower ->
+                                        !Quorum.isWitness(follower.link().peer()))
+                                .noneMatch(Progress::isFarBehind));
     }
 
     public Status status() {
@@ -478,23 +489,26 @@ stored.onRead(read);
     }
 
     private void passTime(long nowNs) {
-standstill.onStep(voter.clock().advanceTo(nowNs));
-}
+        standstill.onStep(voter.clock().advanceTo(nowNs));
+    }
 
-/**
- * Whether a peer has seen this boot further on than it is. A leader may by then have appended other entries under the indexes and term
- * of those that it forgot, so nothing on its disk can be kept.
- */
-private boolean findsItselfRestored(Link link, Envelope envelope) {
-if (!isFromImage && link.hasSeenThisBootFurtherOn(envelope)) {
-isFromImage = true;
-voter.host().onEvent(voter.host().nameOf(link.peer()) + " has seen this process further on than it is, so it was restored from an image of its memory");
-voter.giveUpHistory();
-}
-return isFromImage;
-}
+    /**
+     * Whether a peer has seen this boot further on than it is. A leader may by then have appended other entries under the indexes and term
+     * of those that it forgot, so nothing on its disk can be kept.
+     */
+    private boolean findsItselfRestored(Link link, Envelope envelope) {
+        if (!isFromImage && link.hasSeenThisBootFurtherOn(envelope)) {
+            isFromImage = true;
+            voter.host()
+                    .onEvent(
+                            voter.host().nameOf(link.peer())
+                                    + " has seen this process further on than it is, so it was restored from an image of its memory");
+            voter.giveUpHistory();
+        }
+        return isFromImage;
+    }
 
-/** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
+    /** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
     private void watchLog() {
         boolean isFull = snapshots.isLogFull();
         if (isFull && !voter.standing().logIsFull()) {
@@ -540,12 +554,14 @@ return isFromImage;
                 && voter.fencing().isSynced()) {
             link.send(new FloorReport(voter.standing().trust(), voter.log().mode()));
         }
-        if (voter.isWitness() && voter.standing().isPaused() && !Quorum.isWitness(link.peer())
-&& !voter.quorum().isMajority(member -> member != voter.self() && voter.countsOn(member))) {
-// Nothing is committed until snapshots give this witness room, so no checkpoint will bring them about.
-link.send(new SnapshotWanted(snapshots.latest().index()));
-}
-attestations.repeatTo(link);
+        if (voter.isWitness()
+                && voter.standing().isPaused()
+                && !Quorum.isWitness(link.peer())
+                && !voter.quorum().isMajority(member -> member != voter.self() && voter.countsOn(member))) {
+            // Nothing is committed until snapshots give this witness room, so no checkpoint will bring them about.
+            link.send(new SnapshotWanted(snapshots.latest().index()));
+        }
+        attestations.repeatTo(link);
     }
 
     private void onHello(int from, Hello hello) {
@@ -608,11 +624,14 @@ attestations.repeatTo(link);
                 }
             }
             case SiteMessage.Attestation attestation -> attestations.onReplicaAttested(attestation);
-            case SiteMessage.EntriesWanted wanted when current -> stored.onWanted(voter.link(from), wanted.afterIndex());
-case SiteMessage.Stored(Append append) when current -> fetch.entries().onStored(from, append);
-case SiteMessage.LogStart(Snapshot start) when current -> fetch.entries().onLogStart(from, start);
-case SiteMessage.EntriesWanted _, SiteMessage.Stored _, SiteMessage.LogStart _ -> {}
-case Relay relay -> onRelay(from, envelope.term(), relay);
+            case SiteMessage.EntriesWanted wanted
+            when current -> stored.onWanted(voter.link(from), wanted.afterIndex());
+            case SiteMessage.Stored(Append append)
+            when current -> fetch.entries().onStored(from, append);
+            case SiteMessage.LogStart(Snapshot start)
+            when current -> fetch.entries().onLogStart(from, start);
+            case SiteMessage.EntriesWanted _, SiteMessage.Stored _, SiteMessage.LogStart _ -> {}
+            case Relay relay -> onRelay(from, envelope.term(), relay);
             case Relayed relayed -> onRelayed(relayed);
             case NewEra _ when current -> voter.standing().noteNewEra(false);
             case Vote _, Ack _, FromLeader _, NewEra _, SiteAck _, SitePoll _, PollEcho _ -> {}

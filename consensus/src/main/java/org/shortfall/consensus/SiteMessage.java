@@ -29,15 +29,15 @@ sealed interface SiteMessage extends Message {
     record Attestation(long id, boolean isRecovery, LogEnd logEnd) implements SiteMessage {}
 
     /** Asks a witness for its committed entries after this index. See {@link StoredEntries}. */
-record EntriesWanted(long afterIndex) implements SiteMessage {}
+    record EntriesWanted(long afterIndex) implements SiteMessage {}
 
-/** The first of those entries. */
-record Stored(Append append) implements SiteMessage {}
+    /** The first of those entries. */
+    record Stored(Append append) implements SiteMessage {}
 
-/** The witness lacks them, as its log begins here. */
-record LogStart(Snapshot start) implements SiteMessage {}
+    /** The witness lacks them, as its log begins here. */
+    record LogStart(Snapshot start) implements SiteMessage {}
 
-/** One recipient of a {@link Relay}, with what differs between the recipients' copies. */
+    /** One recipient of a {@link Relay}, with what differs between the recipients' copies. */
     record Addressee(int voter, long linkId, long pass) {}
 
     /** Entries for several voters at the recipient's site, itself among them. */
@@ -48,7 +48,10 @@ record LogStart(Snapshot start) implements SiteMessage {}
 
     @Override
     default boolean urgent() {
-        return !(this instanceof SiteNotice || this instanceof Relay || this instanceof Relayed || this instanceof Stored);
+        return !(this instanceof SiteNotice
+                || this instanceof Relay
+                || this instanceof Relayed
+                || this instanceof Stored);
     }
 
     default WireWriter writeTo(WireWriter out) {
@@ -58,11 +61,10 @@ record LogStart(Snapshot start) implements SiteMessage {}
                 m.durableIndexes().forEach(out.numbers(1)::numbers);
                 yield out;
             }
-            case SnapshotReport(Snapshot file) ->
-                writeSnapshot(out.numbers(5), file);
-case EntriesWanted m -> out.numbers(9, m.afterIndex());
-case Stored m -> Envelope.writeAppend(out.numbers(10), m.append());
-case LogStart m -> writeSnapshot(out.numbers(11), m.start());
+            case SnapshotReport(Snapshot file) -> writeSnapshot(out.numbers(5), file);
+            case EntriesWanted m -> out.numbers(9, m.afterIndex());
+            case Stored m -> Envelope.writeAppend(out.numbers(10), m.append());
+            case LogStart m -> writeSnapshot(out.numbers(11), m.start());
             case SitePoll m -> out.numbers(6, m.stamp());
             case PollEcho m -> out.numbers(7).id(m.replicaBoot()).numbers(m.stamp());
             case Attestation m ->
@@ -97,21 +99,21 @@ case LogStart m -> writeSnapshot(out.numbers(11), m.start());
                                 .toList(),
                         Envelope.readAppend(in));
             case 4 -> new Relayed(in.numberBelow(Quorum.NINE), in.id(), in.number(), Envelope.readAppend(in));
-            case 5 ->
-                new SnapshotReport(readSnapshot(in));
+            case 5 -> new SnapshotReport(readSnapshot(in));
             case 6 -> new SitePoll(in.number());
             case 7 -> new PollEcho(in.id(), in.number());
             case 8 -> new Attestation(in.id(), in.flag(), new LogEnd(in.number(), in.number()));
-case 9 -> new EntriesWanted(in.number());
-case 10 -> new Stored(Envelope.readAppend(in));
-default -> new LogStart(readSnapshot(in));
-}; }
+            case 9 -> new EntriesWanted(in.number());
+            case 10 -> new Stored(Envelope.readAppend(in));
+            default -> new LogStart(readSnapshot(in));
+        };
+    }
 
-private static WireWriter writeSnapshot(WireWriter out, Snapshot file) {
-return file.mode().writeTo(out.numbers(file.index(), file.term(), file.position(), file.sizeBytes()));
-}
+    private static WireWriter writeSnapshot(WireWriter out, Snapshot file) {
+        return file.mode().writeTo(out.numbers(file.index(), file.term(), file.position(), file.sizeBytes()));
+    }
 
-private static Snapshot readSnapshot(WireReader in) {
-return new Snapshot(in.number(), in.number(), in.number(), in.number(), SiteMode.read(in));
-}
+    private static Snapshot readSnapshot(WireReader in) {
+        return new Snapshot(in.number(), in.number(), in.number(), in.number(), SiteMode.read(in));
+    }
 }

@@ -1,8 +1,8 @@
 package org.shortfall.consensus;
 
-import java.util.stream.IntStream;
 import java.util.Collections;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Says in words what one of nine voters lacks for a majority. */
@@ -57,8 +57,10 @@ record SiteStatus(Voter voter, SiteVoting sites) {
         String silent = voter.namesOf(link -> !link.audible());
         if (voter.quorum().mayElect(heard, sites.claim())) {
             boolean lacksReplica = IntStream.range(0, Quorum.SITES).anyMatch(replica -> !heard.containsKey(replica));
-return "an election, or word from the leader"
-+ (voter.standing().beganEra() && lacksReplica ? ". A recovery may need all three nodes running, with any disks" : "");
+            return "an election, or word from the leader"
+                    + (voter.standing().beganEra() && lacksReplica
+                            ? ". A recovery may need all three nodes running, with any disks"
+                            : "");
         } else if (!voter.quorum().isMajority(heard.size())) {
             return silent + ": an election takes five of the nine voters";
         } else if (!voter.quorum().isMajority(heard.size() - Collections.frequency(heard.values(), Trust.DAMAGED))) {

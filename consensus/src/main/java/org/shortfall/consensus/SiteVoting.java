@@ -65,18 +65,18 @@ final class SiteVoting {
     Claim claimIfElectable() {
         return voter.quorum().hasWitnesses()
                         && leastLogEnd().equals(voter.log().end())
-&& !isEmptyWitness()
+                        && !isEmptyWitness()
                         && voter.reachesAnElectorate(claim())
                 ? claim()
                 : null;
     }
 
     /** A witness leads only to hand over entries. It must not make the first, as only a replica knows what a forked shard begins with. */
-private boolean isEmptyWitness() {
-return voter.isWitness() && voter.log().end().term() == 0;
-}
+    private boolean isEmptyWitness() {
+        return voter.isWitness() && voter.log().end().term() == 0;
+    }
 
-/** Whether this voter is at one site of a pair, and hears nobody at the other. */
+    /** Whether this voter is at one site of a pair, and hears nobody at the other. */
     boolean missesPairedSite() {
         SiteMode mode = voter.log().mode();
         return voter.standing().verified()

@@ -8,7 +8,7 @@ final class SnapshotFetch {
     private final Voter voter;
     private final EntryLog log;
     private final SnapshotServer snapshots;
-private final EntryFetch entries;
+    private final EntryFetch entries;
     private @Nullable Download download;
     private boolean installing;
     private boolean wantsLater;
@@ -19,13 +19,13 @@ private final EntryFetch entries;
         this.voter = voter;
         this.log = voter.log();
         this.snapshots = snapshots;
-this.entries = new EntryFetch(voter);
-}
+        this.entries = new EntryFetch(voter);
+    }
 
-/** The other way to what the leader's log no longer has. */
-EntryFetch entries() {
-return entries;
-}
+    /** The other way to what the leader's log no longer has. */
+    EntryFetch entries() {
+        return entries;
+    }
 
     /** While the host replaces the state machine, the log stands still. */
     boolean installing() {
@@ -122,7 +122,7 @@ return entries;
             voter.disk().reset(firstVoidIndex);
         }
         snapshots.setHasFiles(false);
-snapshots.add(snapshot);
+        snapshots.add(snapshot);
         voter.host().onEvent("installed the snapshot at entry " + snapshot.index());
     }
 

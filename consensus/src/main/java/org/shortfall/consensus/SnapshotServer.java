@@ -34,8 +34,8 @@ final class SnapshotServer {
     private final Map<Integer, Told> told = new HashMap<>();
     private Snapshot latest;
     private boolean hasFiles;
-private long wantedAt = AwakeClock.NEVER;
-private long readingBytes;
+    private long wantedAt = AwakeClock.NEVER;
+    private long readingBytes;
     private long wantedAfterIndex = -1;
 
     SnapshotServer(Voter voter, Snapshot latest) {
@@ -52,7 +52,7 @@ private long readingBytes;
     /** Among nine: tells the peer of this replica's latest snapshot. One that is catching up may be waiting for that. */
     void reportIfDue(Link peer) {
         Snapshot held = hasFiles || !Quorum.isWitness(peer.peer()) ? latest : Snapshot.NONE;
-Told last = told.get(peer.peer());
+        Told last = told.get(peer.peer());
         if (last == null
                 || !last.snapshot().equals(held)
                 || peer.peerTrust() != Trust.VERIFIED
@@ -63,10 +63,10 @@ Told last = told.get(peer.peer());
     }
 
     void setHasFiles(boolean has) {
-hasFiles = has;
-}
+        hasFiles = has;
+    }
 
-void onReport(int from, Snapshot snapshot) {
+    void onReport(int from, Snapshot snapshot) {
         if (!Quorum.isWitness(from)) {
             ofReplicas.set(from, snapshot);
         }
@@ -82,12 +82,12 @@ void onReport(int from, Snapshot snapshot) {
     /** A witness waits for a second site to have a snapshot after this index. */
     void onWantedAfter(long index) {
         wantedAfterIndex = index;
-wantedAt = voter.clock().now();
-}
+        wantedAt = voter.clock().now();
+    }
 
-boolean isAwaited() {
-return voter.clock().since(wantedAt) < PIN_NS;
-}
+    boolean isAwaited() {
+        return voter.clock().since(wantedAt) < PIN_NS;
+    }
 
     boolean isLaterOneWanted() {
         return latest.index() <= wantedAfterIndex && log.handedOutIndex() > wantedAfterIndex;

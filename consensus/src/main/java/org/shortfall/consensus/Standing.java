@@ -37,7 +37,7 @@ final class Standing {
     private boolean awaitsFounding;
     private boolean stuck;
     private boolean paused;
-private boolean outOfReach;
+    private boolean outOfReach;
     private boolean logFull;
     private boolean detoured;
     private long detouredAt;
@@ -225,12 +225,14 @@ private boolean outOfReach;
     }
 
     /** The leader no longer has the entries that this voter needs next. */
-void setOutOfReach(boolean isOutOfReach) {
-outOfReach = isOutOfReach;
-}
+    void setOutOfReach(boolean isOutOfReach) {
+        outOfReach = isOutOfReach;
+    }
 
-/** It still votes in elections, but counts toward no commit. */
-boolean isWitnessThatCannotStore() { return witness && (paused || outOfReach); }
+    /** It still votes in elections, but counts toward no commit. */
+    boolean isWitnessThatCannotStore() {
+        return witness && (paused || outOfReach);
+    }
 
     void setAwaitsFirstState(boolean awaits) {
         awaitsFirstState = awaits;

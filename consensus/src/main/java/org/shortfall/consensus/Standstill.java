@@ -10,83 +10,89 @@ import org.shortfall.consensus.Message.Provenance;
  * lost its disk has forgotten. So the process meets no such boot until a partner that would remember has answered it, or an operator attests it.
  */
 final class Standstill {
-/** No replacement starts, catches up and saves an entry in less. */
-private static final long LONG_ENOUGH_NS = 1000 * AwakeClock.MS;
+    /** No replacement starts, catches up and saves an entry in less. */
+    private static final long LONG_ENOUGH_NS = 1000 * AwakeClock.MS;
 
-private final Voter voter;
-/** The peers that could have vouched for a successor. */
-private final Set<Integer> partners = new HashSet<>();
-private int refused = Sequencer.NOBODY;
+    private final Voter voter;
+    /** The peers that could have vouched for a successor, or for which this voter would vouch. */
+    private final Set<Integer> partners = new HashSet<>();
 
-Standstill(Voter voter) {
-this.voter = voter;
-}
+    private int refused = Sequencer.NOBODY;
 
-/** Call with the real time between each two calls on the sequencer. */
-void onStep(long stepNs) {
-if (stepNs < LONG_ENOUGH_NS) {
-return;
-}
-for (Link link : voter.links()) {
-if (isPartner(link.peer())) {
-partners.add(link.peer());
-// Greetings that have waited in a socket's buffer echo the old nonce, and so prove nothing.
-link.renewNonce();
-link.announce();
-}
-}
-}
+    Standstill(Voter voter) {
+        this.voter = voter;
+    }
 
-/** Takes any message, and returns whether this voter may act on it. */
-boolean admits(Link link, Message message) {
-if (!isInDoubt()) {
-return true;
-} else if (!partners.contains(link.peer())) {
-// Among three, the third member's answer would prove to a replaced leader that its reads are current.
-return voter.quorum().hasWitnesses();
-}
-return !(message instanceof Hello hello) || admitsGreeting(link, hello);
-}
+    /** Call with the real time between each two calls on the sequencer. */
+    void onStep(long stepNs) {
+        if (stepNs < LONG_ENOUGH_NS) {
+            return;
+        }
+        for (Link link : voter.links()) {
+            if (isPartner(link.peer())) {
+                partners.add(link.peer());
+                // Greetings that have waited in a socket's buffer echo the old nonce, and so prove nothing.
+                link.renewNonce();
+                link.announce();
+            }
+        }
+    }
 
-boolean isInDoubt() {
-if (!partners.isEmpty()) {
-partners.removeIf(peer -> !isPartner(peer));
-}
-return !partners.isEmpty();
-}
+    /** Takes any message, and returns whether this voter may act on it. */
+    boolean admits(Link link, Message message) {
+        if (!isInDoubt()) {
+            return true;
+        } else if (!partners.contains(link.peer())) {
+            // Among three, the third member's answer would prove to a replaced leader that its reads are current.
+            return partners.stream().noneMatch(voter.partnership()::mayVouchForNextBoot);
+        }
+        return !(message instanceof Hello hello) || admitsGreeting(link, hello);
+    }
 
-private boolean admitsGreeting(Link link, Hello hello) {
-if (hello.boot() != link.peerBoot() && !hasDiskThatKnowsThisBoot(hello)) {
-refused = link.peer();
-return false;
-} else if (link.isEchoedBy(hello)) {
-end();
-}
-return true;
-}
+    boolean isInDoubt() {
+        if (!partners.isEmpty()) {
+            partners.removeIf(peer -> !isPartner(peer));
+        }
+        return !partners.isEmpty();
+    }
 
-void end() {
-partners.clear();
-refused = Sequencer.NOBODY;
-}
+    private boolean admitsGreeting(Link link, Hello hello) {
+        if (hello.boot() != link.peerBoot() && !hasDiskThatKnowsThisBoot(hello)) {
+            refused = link.peer();
+            return false;
+        } else if (link.isEchoedBy(hello)) {
+            end();
+        }
+        return true;
+    }
 
-/** The partner that has been turned away, or {@link Sequencer#NOBODY}. */
-int refused() {
-return isInDoubt() ? refused : Sequencer.NOBODY;
-}
+    void end() {
+        partners.clear();
+        refused = Sequencer.NOBODY;
+    }
 
-private boolean isPartner(int peer) {
-if (!voter.quorum().hasWitnesses()) {
-return voter.partnership().mayVouchForNextBoot(peer);
-}
-SiteMode mode = voter.log().mode();
-return mode.stage() != SiteMode.Stage.OPEN && mode.counts(voter.self()) && mode.counts(peer)
-&& Quorum.siteOf(peer) != Quorum.siteOf(voter.self());
-}
+    /** The partner that has been turned away, or {@link Sequencer#NOBODY}. */
+    int refused() {
+        return isInDoubt() ? refused : Sequencer.NOBODY;
+    }
 
-private boolean hasDiskThatKnowsThisBoot(Hello hello) {
-Provenance said = hello.provenance();
-return hello.trust() != Trust.DAMAGED
-&& (said == null ? !voter.fencing().isOn() : said.latest(voter.self()).boot() == voter.fencing().ownBoot);
-}
+    private boolean isPartner(int peer) {
+        if (!voter.quorum().hasWitnesses()) {
+            return voter.partnership().mayVouchForNextBoot(peer)
+                    || voter.partnership().vouchesFor(peer);
+        }
+        SiteMode mode = voter.log().mode();
+        return mode.stage() != SiteMode.Stage.OPEN
+                && mode.counts(voter.self())
+                && mode.counts(peer)
+                && Quorum.siteOf(peer) != Quorum.siteOf(voter.self());
+    }
+
+    private boolean hasDiskThatKnowsThisBoot(Hello hello) {
+        Provenance said = hello.provenance();
+        return hello.trust() != Trust.DAMAGED
+                && (said == null
+                        ? !voter.fencing().isOn()
+                        : said.latest(voter.self()).boot() == voter.fencing().ownBoot);
+    }
 }

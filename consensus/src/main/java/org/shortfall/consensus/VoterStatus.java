@@ -63,10 +63,13 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
             return "a snapshot of its own to be written: its log is full";
         }
         if (standstill.refused() != NOBODY) {
-return ("an operator: this process stood still, and only the disk that %s has lost could show that it was not replaced meanwhile."
-+ " If it was, turn it off. If not, attest %s").formatted(voter.host().nameOf(standstill.refused()), voter.host().nameOf(Quorum.siteOf(voter.self())));
-}
-String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
+            return ("an operator: this process stood still, and only the disk that %s has lost could show that it was not replaced meanwhile."
+                            + " If it was, turn it off. If not, attest %s")
+                    .formatted(
+                            voter.host().nameOf(standstill.refused()),
+                            voter.host().nameOf(Quorum.siteOf(voter.self())));
+        }
+        String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
         if (missingPartner != null) {
             return missingPartner;
         }

@@ -13,11 +13,11 @@ final class WireReader {
     }
 
     /** Looks at the next byte, and leaves it for {@link #kind}. */
-boolean isOfVersion(int version) {
-return hasMore() && (buffer.get(buffer.position()) & 0xFF) >> 4 == version;
-}
+    boolean isOfVersion(int version) {
+        return hasMore() && (buffer.get(buffer.position()) & 0xFF) >> 4 == version;
+    }
 
-int kind(int version) {
+    int kind(int version) {
         int first = next();
         if (first >> 4 != version) {
             throw malformed("its version is " + (first >> 4) + ", and this build reads " + version);

@@ -130,33 +130,39 @@ class NineVotersRecoveryTest {
     }
 
     @Test
-void witnessesWhoseLogsNoReplicaReachesGiveThemUpInARecovery() {
-Seeds.run(10, seed -> {
-SimCluster cluster = new SimCluster(seed, 9).withSmallBounds().started();
-cluster.startLoad(5 * MS);
-cluster.runMs(300);
-long saved = cluster.node(C).appliedIndex;
-cluster.runMs(100);
-cluster.crash(C);
-cluster.await("the witnesses to trim", 20_000, () -> cluster.status(5).snapshotIndex() > 300 && cluster.status(8).snapshotIndex() > 300);
-cluster.checker.allowsLoss = true;
-IntStream.of(A, 3, 6, B, 4, 7).forEach(id -> cluster.restartWith(id, SimDisk.empty()));
-SimDisk witness = cluster.disks[5];
+    void witnessesWhoseLogsNoReplicaReachesGiveThemUpInARecovery() {
+        Seeds.run(10, seed -> {
+            SimCluster cluster = new SimCluster(seed, 9).withSmallBounds().started();
+            cluster.startLoad(5 * MS);
+            cluster.runMs(300);
+            long saved = cluster.node(C).appliedIndex;
+            cluster.runMs(100);
+            cluster.crash(C);
+            cluster.await(
+                    "the witnesses to trim",
+                    20_000,
+                    () -> cluster.status(5).snapshotIndex() > 300
+                            && cluster.status(8).snapshotIndex() > 300);
+            cluster.checker.allowsLoss = true;
+            IntStream.of(A, 3, 6, B, 4, 7).forEach(id -> cluster.restartWith(id, SimDisk.empty()));
+            SimDisk witness = cluster.disks[5];
 
-attest(cluster, B);
-cluster.runMs(2000);
-assertThat(cluster.disks[5]).as("the third replica may have a snapshot").isSameAs(witness);
+            attest(cluster, B);
+            cluster.runMs(2000);
+            assertThat(cluster.disks[5])
+                    .as("the third replica may have a snapshot")
+                    .isSameAs(witness);
 
-cluster.start(C);
-attest(cluster, C);
-awaitAllVerified(cluster);
-cluster.awaitHealthy();
-cluster.awaitCommits();
-assertThat(cluster.node(A).appliedIndex).isGreaterThan(saved);
-});
-}
+            cluster.start(C);
+            attest(cluster, C);
+            awaitAllVerified(cluster);
+            cluster.awaitHealthy();
+            cluster.awaitCommits();
+            assertThat(cluster.node(A).appliedIndex).isGreaterThan(saved);
+        });
+    }
 
-/** The two overrides make five empty voters verified, which would be a majority. */
+    /** The two overrides make five empty voters verified, which would be a majority. */
     @Test
     void aRecoveryFromOneReplicasBackupWaitsForThatReplica() {
         Seeds.run(10, seed -> {

@@ -55,24 +55,24 @@ class NineVotersTest {
     }
 
     @Test
-void witnessesDoNotBeginAForkedShardWhoseNodesLackItsAccounts() {
-Seeds.run(5, seed -> {
-SimCluster cluster = new SimCluster(seed, 9);
-cluster.parent = new SimParent(cluster);
-cluster.parent.isUp = false;
-Arrays.setAll(cluster.disks, _ -> SimDisk.empty());
-IntStream.range(0, 9).forEach(cluster::start);
-List.of(A, B, C).forEach(id -> cluster.sequencer(id).setAwaitsFirstState(true));
-for (int id : List.of(A, B, C)) {
-cluster.runMs(1000);
-cluster.node(id).run(() -> cluster.sequencer(id).attest(0));
-}
-cluster.runMs(5000);
-assertThat(cluster.checker.terms).isEmpty();
-});
-}
+    void witnessesDoNotBeginAForkedShardWhoseNodesLackItsAccounts() {
+        Seeds.run(5, seed -> {
+            SimCluster cluster = new SimCluster(seed, 9);
+            cluster.parent = new SimParent(cluster);
+            cluster.parent.isUp = false;
+            Arrays.setAll(cluster.disks, _ -> SimDisk.empty());
+            IntStream.range(0, 9).forEach(cluster::start);
+            List.of(A, B, C).forEach(id -> cluster.sequencer(id).setAwaitsFirstState(true));
+            for (int id : List.of(A, B, C)) {
+                cluster.runMs(1000);
+                cluster.node(id).run(() -> cluster.sequencer(id).attest(0));
+            }
+            cluster.runMs(5000);
+            assertThat(cluster.checker.terms).isEmpty();
+        });
+    }
 
-@Test
+    @Test
     void aColdStartTakesAnyEight() {
         Seeds.run(9, seed -> {
             SimCluster cluster = loaded(seed, 9);

@@ -119,7 +119,6 @@ class ReplacedMachineTest {
     }
 
     @Test
-    
     void itDoesNotVouchForItsOldPartnersEmptyDiskWhileTheThirdSiteIsStillDark() {
         SimNode hung = replaceAWhileCIsDark();
 
@@ -134,57 +133,59 @@ class ReplacedMachineTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void norDoesItGoOnWithTheThirdSiteWhichNeverHeardOfTheReplacement(boolean isFolderInitialised) {
-SimNode hung = replaceAWhileCIsDark();
-cluster.crash(B);
-cluster.checker.trustsVouchers = false;
-SimNode successor = cluster.wake(hung);
-cluster.restartWith(B, isFolderInitialised ? new SimDisk() : SimDisk.empty());
-cluster.start(C);
-cluster.runMs(3000);
-assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+    @ValueSource(booleans = {false, true})
+    void norDoesItGoOnWithTheThirdSiteWhichNeverHeardOfTheReplacement(boolean isFolderInitialised) {
+        SimNode hung = replaceAWhileCIsDark();
+        cluster.crash(B);
+        cluster.checker.trustsVouchers = false;
+        SimNode successor = cluster.wake(hung);
+        cluster.restartWith(B, isFolderInitialised ? new SimDisk() : SimDisk.empty());
+        cluster.start(C);
+        cluster.runMs(3000);
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
 
-cluster.wake(successor);
-cluster.runMs(1000);
-assertThat(cluster.status(A).waitingFor()).contains("stood still", "attest");
-successor.run(() -> successor.sequencer.attest(0));
-cluster.awaitHealthy();
-}
+        cluster.wake(successor);
+        cluster.runMs(1000);
+        assertThat(cluster.status(A).waitingFor()).contains("stood still", "attest");
+        successor.run(() -> successor.sequencer.attest(0));
+        cluster.awaitHealthy();
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aPauseCostsNoVouchingOnceThePartnerOrItsDiskHasAnswered(boolean hasPartnerRestarted) {
-pairWithoutC();
-cluster.node(A).pause(3000 * MS);
-if (hasPartnerRestarted) {
-cluster.restart(B);
-}
-cluster.runMs(3700);
-cluster.restartWith(B, SimDisk.empty());
-assertThat(cluster.acceptsWrites()).isTrue();
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPauseCostsNoVouchingOnceThePartnerOrItsDiskHasAnswered(boolean hasPartnerRestarted) {
+        pairWithoutC();
+        cluster.node(A).pause(3000 * MS);
+        if (hasPartnerRestarted) {
+            cluster.restart(B);
+        }
+        cluster.runMs(3700);
+        cluster.restartWith(B, SimDisk.empty());
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
 
-@Test
-@ExpectedToFail(value = "It sees exactly what it would if its partner had been down, and had come back with an empty disk", withExceptions = AssertionError.class)
-void oneThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersEmptyDisk() {
-pairWithoutC();
-SimNode old = cluster.replace(A, SimDisk.empty());
-old.up = true;
-old.isCutOff = true;
-cluster.awaitHealthy();
-cluster.acceptsWrites();
-cluster.crash(B);
-cluster.checker.allowsLoss = true;
-cluster.checker.forgetLeaders();
-old.isCutOff = false;
-cluster.wake(old);
-cluster.restartWith(B, SimDisk.empty());
-cluster.runMs(3000);
-assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
-}
+    @Test
+    @ExpectedToFail(
+            value = "It sees exactly what it would if its partner had been down, and had come back with an empty disk",
+            withExceptions = AssertionError.class)
+    void oneThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersEmptyDisk() {
+        pairWithoutC();
+        SimNode old = cluster.replace(A, SimDisk.empty());
+        old.up = true;
+        old.isCutOff = true;
+        cluster.awaitHealthy();
+        cluster.acceptsWrites();
+        cluster.crash(B);
+        cluster.checker.allowsLoss = true;
+        cluster.checker.forgetLeaders();
+        old.isCutOff = false;
+        cluster.wake(old);
+        cluster.restartWith(B, SimDisk.empty());
+        cluster.runMs(3000);
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+    }
 
-@Test
+    @Test
     void aReplacementWaitsUntilBothPeersHaveSyncedItsNumber() {
         cluster.started();
         cluster.node(C).stallDisk(2000 * MS);
@@ -222,11 +223,13 @@ assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
     private void pairWithoutC() {
-cluster.started(); cluster.crash(C); cluster.runMs(12_000);
-}
+        cluster.started();
+        cluster.crash(C);
+        cluster.runMs(12_000);
+    }
 
-private SimNode replaceAWhileCIsDark() {
-pairWithoutC();
+    private SimNode replaceAWhileCIsDark() {
+        pairWithoutC();
         SimNode hung = cluster.replace(A, SimDisk.empty());
         cluster.awaitHealthy();
         assertThat(cluster.acceptsWrites()).isTrue();

@@ -20,7 +20,7 @@ final class SimNetwork {
     /** The site whose urgent messages alone get out. */
     int dropsBulkFrom = -1;
 
-int dropsBulkTo = -1;
+    int dropsBulkTo = -1;
 
     private final Timeline time;
     private final SplittableRandom random;

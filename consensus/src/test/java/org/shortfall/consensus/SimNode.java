@@ -25,7 +25,7 @@ final class SimNode implements Host {
     boolean applying = true;
     boolean isReplaced;
     boolean hasHung;
-boolean isCutOff;
+    boolean isCutOff;
     long fsyncNs;
     long appliedIndex;
     long stateHash;
@@ -46,7 +46,7 @@ boolean isCutOff;
     private final ByteArrayOutputStream incoming = new ByteArrayOutputStream();
     private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
     private final int[] restores = {0};
-private long appliedAtNs;
+    private long appliedAtNs;
     private long snapshotStartedIndex;
     private long pausedUntilNs;
     private long diskStalledUntilNs;
@@ -112,18 +112,18 @@ private long appliedAtNs;
     }
 
     MemoryImage image() {
-return new MemoryImage(this, cluster, time, restores);
-}
+        return new MemoryImage(this, cluster, time, restores);
+    }
 
-/** What the machine had under way when it was put back never ends, and what the image had under way begins again. */
-void onRestored() {
-restores[0]++;
-syncing = false;
-sync();
-run(() -> {});
-}
+    /** What the machine had under way when it was put back never ends, and what the image had under way begins again. */
+    void onRestored() {
+        restores[0]++;
+        syncing = false;
+        sync();
+        run(() -> {});
+    }
 
-void stallDisk(long durationNs) {
+    void stallDisk(long durationNs) {
         diskStalledUntilNs = time.nowNs() + durationNs;
     }
 
@@ -155,8 +155,8 @@ void stallDisk(long durationNs) {
             return;
         }
         call.run();
-sequencer.setHasSnapshotFiles(true);
-long dueNs = sequencer.tick(clockNs()) - clockOffsetNs;
+        sequencer.setHasSnapshotFiles(true);
+        long dueNs = sequencer.tick(clockNs()) - clockOffsetNs;
         require(dueNs > time.nowNs(), "a tick asked to be called again at once");
         if (dueNs < tickAtNs || tickAtNs <= time.nowNs()) {
             tickAtNs = dueNs;
@@ -184,9 +184,9 @@ long dueNs = sequencer.tick(clockNs()) - clockOffsetNs;
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
         if (isCutOff) {
-return;
-}
-byte[] message = WireWriter.join(parts);
+            return;
+        }
+        byte[] message = WireWriter.join(parts);
         if (urgent && Envelope.decode(ByteBuffer.wrap(message)).message() instanceof Message.Hello hello) {
             if (hello.pairState().vouches()) {
                 cluster.checker.vouches(sequencer.lastIndex());
@@ -298,11 +298,11 @@ byte[] message = WireWriter.join(parts);
 
     private void later(long delayNs, Runnable call) {
         int restoresSoFar = restores[0];
-time.after(delayNs, () -> {
-if (restores[0] == restoresSoFar) {
-run(call);
-}
-});
+        time.after(delayNs, () -> {
+            if (restores[0] == restoresSoFar) {
+                run(call);
+            }
+        });
     }
 
     private void sync() {

@@ -83,19 +83,19 @@ final class DataFolders {
     }
 
     /** For a witness's folder that will move to its own host. Like one that init made, it has no high-water file until it first starts. */
-static DataFolder openToSeed(ClusterFolder cluster, VoterConfig witness) {
-return openUnstarted(cluster, witness, StorageOptions.DEFAULTS);
-}
+    static DataFolder openToSeed(ClusterFolder cluster, VoterConfig witness) {
+        return openUnstarted(cluster, witness, StorageOptions.DEFAULTS);
+    }
 
-private static DataFolder openUnstarted(ClusterFolder cluster, VoterConfig node, StorageOptions options) {
+    private static DataFolder openUnstarted(ClusterFolder cluster, VoterConfig node, StorageOptions options) {
         FileDisk disk = FileDisk.open(cluster.dataFolder(node));
         closeToOthers(cluster.dataFolder(node));
         Consumer<String> events = event -> LOG.error("{} {}", node.name(), event);
         return DataFolder.open(disk, identity(cluster, node), options, events);
-}
+    }
 
-private static DataFolder open(ClusterFolder cluster, VoterConfig node, StorageOptions options, boolean isOld) {
-DataFolder folder = openUnstarted(cluster, node, options);
+    private static DataFolder open(ClusterFolder cluster, VoterConfig node, StorageOptions options, boolean isOld) {
+        DataFolder folder = openUnstarted(cluster, node, options);
         try {
             if (isOld) {
                 folder.markUpgraded();

@@ -1,7 +1,7 @@
 package org.shortfall.prices;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -57,10 +57,10 @@ public final class PriceDesk {
         /** The message may be lost, repeated or overtaken. */
         void send(int peer, byte[] message);
 
-/** The shard's witnesses at the other sites, which answer pings. */
-default List<Integer> witnessesElsewhere() {
-return List.of();
-}
+        /** The shard's witnesses at the other sites, which answer pings. */
+        default List<Integer> witnessesElsewhere() {
+            return List.of();
+        }
 
         /** A peer's message could not be read, and was dropped. */
         default void unreadable(int peer, InvalidInputException problem) {}

@@ -27,7 +27,7 @@ final class Timekeeper {
     private long pingedAtNs;
     private long busyAtNs;
     private boolean checked;
-private boolean hasHeardReplica;
+    private boolean hasHeardReplica;
 
     /** A time that is known to have come, or zero: the last that the clocks agreed on, or a later one of the journal. */
     private long passedNs;
@@ -123,9 +123,9 @@ private boolean hasHeardReplica;
                     output.send(peer, ping);
                 }
             }
-if (!hasHeardReplica) {
-output.witnessesElsewhere().forEach(witness -> output.send(witness, ping));
-}
+            if (!hasHeardReplica) {
+                output.witnessesElsewhere().forEach(witness -> output.send(witness, ping));
+            }
         }
     }
 
@@ -145,13 +145,13 @@ output.witnessesElsewhere().forEach(witness -> output.send(witness, ping));
     }
 
     /** Until a replica answers, the first witness to do so votes, from this replica's own place among the peers. */
-void onPong(int member, Pong pong, long nowNs) {
-boolean isWitness = member >= peers.length;
-int peer = isWitness ? options.self() : member;
-PeerClock known = peers[peer];
-if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot()))) {
-return;
-}
+    void onPong(int member, Pong pong, long nowNs) {
+        boolean isWitness = member >= peers.length;
+        int peer = isWitness ? options.self() : member;
+        PeerClock known = peers[peer];
+        if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot()))) {
+            return;
+        }
         boolean overtaken =
                 known != null && pong.ping().sentAtNs() - known.latest().ping().sentAtNs() <= 0;
         if (pong.ping().boot() != options.bootId() || overtaken) {
@@ -163,10 +163,10 @@ return;
             peers[peer] = new PeerClock(pong, nowNs);
         }
         if (!isWitness) {
-hasHeardReplica = true;
-peers[options.self()] = null;
-}
-checked = true;
+            hasHeardReplica = true;
+            peers[options.self()] = null;
+        }
+        checked = true;
         vote(nowNs);
     }
 

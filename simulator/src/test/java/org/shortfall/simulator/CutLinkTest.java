@@ -15,20 +15,20 @@ class CutLinkTest {
     private static final long SEEDS = Long.getLong("simulator.seeds", 2);
 
     @Test
-void aNodeThatHasOnlyEverReachedAPeerByADetourIsNotReady() {
-play(1, s -> {
-s.network.cut(s.a.site, s.b.site);
-s.restart(s.b, () -> {});
-s.simulation.await("its return", s.b::isServing);
-s.run(500);
-assertThat(s.simulation.status(s.b).verified()).isFalse();
+    void aNodeThatHasOnlyEverReachedAPeerByADetourIsNotReady() {
+        play(1, s -> {
+            s.network.cut(s.a.site, s.b.site);
+            s.restart(s.b, () -> {});
+            s.simulation.await("its return", s.b::isServing);
+            s.run(500);
+            assertThat(s.simulation.status(s.b).verified()).isFalse();
 
-s.network.healAll();
-s.simulation.await("its direct link", () -> s.simulation.status(s.b).verified());
-});
-}
+            s.network.healAll();
+            s.simulation.await("its direct link", () -> s.simulation.status(s.b).verified());
+        });
+    }
 
-@ParameterizedTest(name = "from {0} to {1}, both ways: {2}")
+    @ParameterizedTest(name = "from {0} to {1}, both ways: {2}")
     @CsvSource({"0,1,true", "0,1,false", "1,0,false", "0,2,true", "0,2,false", "2,0,false", "1,2,true"})
     void noAnswerAtAnySiteTurnsStaleAsALinkFailsAndHeals(int from, int to, boolean bothWays) {
         for (long seed = 1; seed <= SEEDS; seed++) {

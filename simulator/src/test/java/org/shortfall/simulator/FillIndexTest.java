@@ -99,18 +99,18 @@ class FillIndexTest {
     }
 
     @Test
-void originalsThatOnlyALostNodeHadAreMadeAgainFromTheWitnessesJournals() {
-Scenario.playWithNine(1, played -> {
-scenario = played;
-played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> saveFillsUntilTheFirstLeaveMemory(played.c));
+    void originalsThatOnlyALostNodeHadAreMadeAgainFromTheWitnessesJournals() {
+        Scenario.playWithNine(1, played -> {
+            scenario = played;
+            played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> saveFillsUntilTheFirstLeaveMemory(played.c));
 
-played.simulation.awaitServing();
-played.simulation.machines.forEach(this::awaitWholeIndex);
-played.simulation.machines.forEach(this::expectRightVerdicts);
-});
-}
+            played.simulation.awaitServing();
+            played.simulation.machines.forEach(this::awaitWholeIndex);
+            played.simulation.machines.forEach(this::expectRightVerdicts);
+        });
+    }
 
-@Test
+    @Test
     void aResentBatchIsComparedWithOriginalsThatHaveLeftMemory() {
         Scenario.play(1, played -> {
             scenario = played;
@@ -189,11 +189,13 @@ played.simulation.machines.forEach(this::expectRightVerdicts);
     }
 
     private void saveFillsUntilTheFirstLeaveMemory() {
-saveFillsUntilTheFirstLeaveMemory(scenario.a);
-scenario.simulation.awaitServing();
-}
+        saveFillsUntilTheFirstLeaveMemory(scenario.a);
+        scenario.simulation.awaitServing();
+    }
 
-private void saveFillsUntilTheFirstLeaveMemory(Machine at) { send(at,
+    private void saveFillsUntilTheFirstLeaveMemory(Machine at) {
+        send(
+                at,
                 Inputs.account("HOLDER", 0),
                 Inputs.instrument("BY-HAND", Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED)
                         .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)));
@@ -202,8 +204,8 @@ private void saveFillsUntilTheFirstLeaveMemory(Machine at) { send(at,
                     .mapToObj(number -> old(number, 1))
                     .toList()));
         }
-        long loaded = send(at, new SettledRange("old", 0, 10L * Identities.IN_MEMORY))
-                .position();
+        long loaded =
+                send(at, new SettledRange("old", 0, 10L * Identities.IN_MEMORY)).position();
         scenario.simulation.await(
                 "the far link to carry them",
                 () -> scenario.simulation.status(scenario.c).position() >= loaded);

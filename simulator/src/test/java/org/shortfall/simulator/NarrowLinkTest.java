@@ -1,7 +1,6 @@
 package org.shortfall.simulator;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link reconnects at a lower rate just as the flood begins, and loses the entries that were on their way. */
 class NarrowLinkTest {
@@ -12,7 +11,6 @@ class NarrowLinkTest {
     }
 
     @Test
-    
     void norDoesOneInWhichTheLinkLosesMessages() {
         flood(0.01, 40);
     }

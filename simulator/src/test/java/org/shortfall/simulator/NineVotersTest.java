@@ -164,74 +164,75 @@ class NineVotersTest {
     }
 
     @Test
-void fullWitnessesGetTheirRoomBackWhenASecondNodeReturns() {
-Scenario.playWithNine(it -> {
-it.clientsUse(it.c);
-it.a.kill();
-it.b.kill();
-it.run(15_000);
-it.simulation.witnesses.forEach(witness -> witness.disk.setCapacityBytes(witness.disk.usedBytes() + (128 << 20) - 1));
-it.run(7000);
-it.expectNoAcknowledgements();
+    void fullWitnessesGetTheirRoomBackWhenASecondNodeReturns() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.c);
+            it.a.kill();
+            it.b.kill();
+            it.run(15_000);
+            it.simulation.witnesses.forEach(
+                    witness -> witness.disk.setCapacityBytes(witness.disk.usedBytes() + (128 << 20) - 1));
+            it.run(7000);
+            it.expectNoAcknowledgements();
 
-it.restart(it.c, () -> {});
-it.restart(it.a, () -> {});
-it.simulation.await("room", () -> it.c.isServing() && witnessesOut(it, it.c) == 0);
-it.expectAcknowledgements();
-it.b.historyHasHoles = true;
-});
-}
+            it.restart(it.c, () -> {});
+            it.restart(it.a, () -> {});
+            it.simulation.await("room", () -> it.c.isServing() && witnessesOut(it, it.c) == 0);
+            it.expectAcknowledgements();
+            it.b.historyHasHoles = true;
+        });
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void witnessesThatFellBehindALoneNodeCatchUpFromTheOthers(boolean areReplaced) {
-Scenario.playWithNine(it -> {
-it.clientsUse(it.c);
-it.awaitSnapshots(it.c, 2);
-it.restart(it.c, () -> it.c.maxRetainedBytes = 128 << 10);
-it.simulation.awaitServing();
-it.b.kill();
-List<Machine> away = it.simulation.siteOf(it.a);
-away.forEach(Machine::kill);
-it.awaitSnapshots(it.c, 6);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void witnessesThatFellBehindALoneNodeCatchUpFromTheOthers(boolean areReplaced) {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.c);
+            it.awaitSnapshots(it.c, 2);
+            it.restart(it.c, () -> it.c.maxRetainedBytes = 128 << 10);
+            it.simulation.awaitServing();
+            it.b.kill();
+            List<Machine> away = it.simulation.siteOf(it.a);
+            away.forEach(Machine::kill);
+            it.awaitSnapshots(it.c, 6);
 
-away.stream().skip(1).forEach(witness -> it.restart(witness, areReplaced ? witness.disk::wipe : () -> {}));
-it.run(1000);
-it.simulation.await("their return", () -> witnessesOut(it, it.c) == 0);
-it.simulation.siteOf(it.b).forEach(Machine::kill);
-it.run(500);
-it.expectAcknowledgements();
-it.simulation.machines.forEach(machine -> machine.historyHasHoles = true);
-});
-}
+            away.stream().skip(1).forEach(witness -> it.restart(witness, areReplaced ? witness.disk::wipe : () -> {}));
+            it.run(1000);
+            it.simulation.await("their return", () -> witnessesOut(it, it.c) == 0);
+            it.simulation.siteOf(it.b).forEach(Machine::kill);
+            it.run(500);
+            it.expectAcknowledgements();
+            it.simulation.machines.forEach(machine -> machine.historyHasHoles = true);
+        });
+    }
 
-@Test
-void aBrokenLinkTakesNoSiteOutWhileAWitnessIsDown() {
-Scenario.playWithNine(it -> {
-it.simulation.siteOf(it.c).getLast().kill();
-it.run(3000);
-it.network.cut(it.a.site, it.b.site);
-it.run(4000);
-assertThat(it.c.leads()).isTrue();
-assertThat(it.simulation.machines).allMatch(Machine::isServing);
-});
-}
+    @Test
+    void aBrokenLinkTakesNoSiteOutWhileAWitnessIsDown() {
+        Scenario.playWithNine(it -> {
+            it.simulation.siteOf(it.c).getLast().kill();
+            it.run(3000);
+            it.network.cut(it.a.site, it.b.site);
+            it.run(4000);
+            assertThat(it.c.leads()).isTrue();
+            assertThat(it.simulation.machines).allMatch(Machine::isServing);
+        });
+    }
 
-@Test
-void aLoneNodeThatRestartsChecksItsClockAgainstAWitness() {
-Scenario.playWithNine(it -> {
-it.clientsUse(it.c);
-it.a.kill();
-it.b.kill();
-it.restart(it.c, () -> {});
-it.simulation.await("its return", it.c::isServing);
-it.countAnswers();
-assertThat(it.judge.freshAnswers).isPositive();
-it.simulation.machines.forEach(machine -> machine.historyHasHoles = true);
-});
-}
+    @Test
+    void aLoneNodeThatRestartsChecksItsClockAgainstAWitness() {
+        Scenario.playWithNine(it -> {
+            it.clientsUse(it.c);
+            it.a.kill();
+            it.b.kill();
+            it.restart(it.c, () -> {});
+            it.simulation.await("its return", it.c::isServing);
+            it.countAnswers();
+            assertThat(it.judge.freshAnswers).isPositive();
+            it.simulation.machines.forEach(machine -> machine.historyHasHoles = true);
+        });
+    }
 
-private static long witnessesOut(Scenario it, Machine replica) {
+    private static long witnessesOut(Scenario it, Machine replica) {
         return it.simulation.status(replica).gauges().get("witnesses_not_voting");
     }
 }

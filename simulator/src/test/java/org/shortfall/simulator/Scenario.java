@@ -49,10 +49,10 @@ final class Scenario {
     }
 
     static void playWithNine(long seed, Consumer<Scenario> script) {
-play(new Scenario(Simulation.ofNine(seed)), script);
-}
+        play(new Scenario(Simulation.ofNine(seed)), script);
+    }
 
-private static void playEach(LongFunction<Simulation> ofSeed, Consumer<Scenario> script) {
+    private static void playEach(LongFunction<Simulation> ofSeed, Consumer<Scenario> script) {
         long first = Long.getLong("simulator.first", 1);
         LongStream.range(first, first + Long.getLong("simulator.scenarios", SEEDS))
                 .parallel()
@@ -143,22 +143,23 @@ private static void playEach(LongFunction<Simulation> ofSeed, Consumer<Scenario>
     }
 
     /** Among nine: c does that work with the witnesses, and loses its disk once a and b have its snapshot but none of its fill index. */
-void loseTheLoneNodeWhileItsPeersCopyItsIndex(Runnable work) {
-a.kill();
-b.kill();
-run(1000);
-work.run();
-awaitSnapshots(c, 6);
-for (Machine peer : List.of(a, b)) {
-peer.indexHungUntilNs = simulation.timeline.nowNs() + 6 * SECOND;
-restart(peer, () -> {});
-}
-run(5000);
-assertThat(List.of(a, b)).allMatch(peer -> peer.disk.list().stream().anyMatch(name -> name.contains("received")));
-restart(c, c.disk::wipe);
-}
+    void loseTheLoneNodeWhileItsPeersCopyItsIndex(Runnable work) {
+        a.kill();
+        b.kill();
+        run(1000);
+        work.run();
+        awaitSnapshots(c, 6);
+        for (Machine peer : List.of(a, b)) {
+            peer.indexHungUntilNs = simulation.timeline.nowNs() + 6 * SECOND;
+            restart(peer, () -> {});
+        }
+        run(5000);
+        assertThat(List.of(a, b))
+                .allMatch(peer -> peer.disk.list().stream().anyMatch(name -> name.contains("received")));
+        restart(c, c.disk::wipe);
+    }
 
-void cutAllPower() {
+    void cutAllPower() {
         simulation.machines.forEach(Machine::losePower);
         simulation.machines.forEach(Machine::start);
     }

@@ -1,22 +1,22 @@
 package org.shortfall.simulator;
 
-import java.util.ArrayList;
-import org.shortfall.protocol.service.Listing;
-import org.shortfall.protocol.service.Gate;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.protocol.service.Failure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Scenario.play;
 import static org.shortfall.simulator.TextIdentitiesTest.files;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.peers.Topic;
@@ -230,31 +230,32 @@ class StepAsideTest {
     }
 
     @Test
-void aNodeWhoseReplayMeetsDamageMendsItsJournalOnceItsPeersCanDoWithoutIt() {
-Scenario.playAtFullSize(s -> {
-s.clientsUse(s.a);
-s.run(500);
-s.c.kill();
-s.b.historyHasHoles = true;
-s.b.disk.flipBit("journal-000000000001", Byte.SIZE * (20 * 4096 + 40));
-s.run(500);
-List<Failure> failures = new ArrayList<>();
-Query.ExportAt question = new Query.ExportAt(s.b.position() - 1);
-s.b.call(service -> service.query(question, Gate.CONFIRMED, Reply.of(_ -> {}, failures::add)));
-s.simulation.await("the answer", () -> !failures.isEmpty());
-assertThat(failures.getFirst().cause()).isEqualTo(Failure.Cause.UNAVAILABLE);
-s.run(6000);
-assertThat(s.simulation.status(s.b).verified()).isFalse();
-assertThat(s.b.rebuilds).isZero();
+    void aNodeWhoseReplayMeetsDamageMendsItsJournalOnceItsPeersCanDoWithoutIt() {
+        Scenario.playAtFullSize(s -> {
+            s.clientsUse(s.a);
+            s.run(500);
+            s.c.kill();
+            s.b.historyHasHoles = true;
+            s.b.disk.flipBit("journal-000000000001", Byte.SIZE * (20 * 4096 + 40));
+            s.run(500);
+            List<Failure> failures = new ArrayList<>();
+            Query.ExportAt question = new Query.ExportAt(s.b.position() - 1);
+            s.b.call(service -> service.query(question, Gate.CONFIRMED, Reply.of(_ -> {}, failures::add)));
+            s.simulation.await("the answer", () -> !failures.isEmpty());
+            assertThat(failures.getFirst().cause()).isEqualTo(Failure.Cause.UNAVAILABLE);
+            s.run(6000);
+            assertThat(s.simulation.status(s.b).verified()).isFalse();
+            assertThat(s.b.rebuilds).isZero();
 
-s.c.start();
-s.simulation.await("the repair", () -> s.b.rebuilds == 1 && s.b.isServing());
-Listing past = s.simulation.ask(s.b, "the past", (service, reply) -> service.query(question, Gate.CONFIRMED, reply));
-assertThat(past.answers()).isNotEmpty();
-});
-}
+            s.c.start();
+            s.simulation.await("the repair", () -> s.b.rebuilds == 1 && s.b.isServing());
+            Listing past = s.simulation.ask(
+                    s.b, "the past", (service, reply) -> service.query(question, Gate.CONFIRMED, reply));
+            assertThat(past.answers()).isNotEmpty();
+        });
+    }
 
-@Test
+    @Test
     void aLeaderWhoseSnapshotIsDamagedWritesAnotherForThePeerThatNeedsIt() {
         play(s -> {
             s.clientsUse(s.a, s.b);

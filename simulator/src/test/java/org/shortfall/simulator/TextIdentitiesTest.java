@@ -108,17 +108,17 @@ class TextIdentitiesTest {
     }
 
     @Test
-void whatOnlyALostNodeHadIsMadeAgainFromTheWitnessesJournals() {
-Scenario.playWithNine(played -> {
-DropCopy venue = start(played);
-played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(5000));
+    void whatOnlyALostNodeHadIsMadeAgainFromTheWitnessesJournals() {
+        Scenario.playWithNine(played -> {
+            DropCopy venue = start(played);
+            played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(5000));
 
-played.simulation.awaitServing();
-venue.check();
-});
-}
+            played.simulation.awaitServing();
+            venue.check();
+        });
+    }
 
-@Test
+    @Test
     void damagedFilesAreFetchedOrMadeAgain() {
         Scenario.play(played -> {
             DropCopy venue = start(played);

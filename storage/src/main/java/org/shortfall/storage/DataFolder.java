@@ -219,13 +219,13 @@ public final class DataFolder implements AutoCloseable {
     }
 
     /** Frees the room of the dropped segments that were kept for reuse. */
-public void dropSpares() {
-if (supply.hasSpares()) {
-supply.deleteSpares();
-}
-}
+    public void dropSpares() {
+        if (supply.hasSpares()) {
+            supply.deleteSpares();
+        }
+    }
 
-/** For a witness, which keeps no history: drops all before the newest snapshot. */
+    /** For a witness, which keeps no history: drops all before the newest snapshot. */
     public void trimToNewestSnapshot() {
         retention(0).keepOnlyNewest();
     }
@@ -237,21 +237,21 @@ supply.deleteSpares();
     }
 
     /** Reads the journal since the newest intact snapshot, as a start would. Any thread may call it. */
-public boolean isRecentJournalDamaged() {
-try (Replay records = History.open(readOnlyView(), null).from(Long.MAX_VALUE)) {
-while (records.next() != null) {
-// Reading checks each record.
-}
-return false;
-} catch (DamagedFileException _) {
-return true;
-} catch (StorageException _) {
-// A later snapshot has taken the place of what was being read.
-return false;
-}
-}
+    public boolean isRecentJournalDamaged() {
+        try (Replay records = History.open(readOnlyView(), null).from(Long.MAX_VALUE)) {
+            while (records.next() != null) {
+                // Reading checks each record.
+            }
+            return false;
+        } catch (DamagedFileException _) {
+            return true;
+        } catch (StorageException _) {
+            // A later snapshot has taken the place of what was being read.
+            return false;
+        }
+    }
 
-/** Any thread may call it. */
+    /** Any thread may call it. */
     public long freeBytes() {
         return disk.freeBytes();
     }

@@ -128,23 +128,34 @@ final class HighWater implements AutoCloseable {
     }
 
     /** One page at a time, so that a power cut during a start leaves the others. */
-private void noteDurably(Mark mark) { start = mark.start; fillNote(mark.segment, mark.place); try {
-for (int at = 0; at <= LAST_PAGE_AT; at += Block.BYTES) {
-file.write(at, note.clear()); file.sync();
-}
+    private void noteDurably(Mark mark) {
+        start = mark.start;
+        fillNote(mark.segment, mark.place);
+        try {
+            for (int at = 0; at <= LAST_PAGE_AT; at += Block.BYTES) {
+                file.write(at, note.clear());
+                file.sync();
+            }
             outside.syncFolder();
         } catch (StorageException e) {
             throw explain(e);
         }
     }
 
-    private void fillNote(long segment, long place) { note.clear().putLong(start).putLong(segment).putLong(place); note.putInt(checksum());
-}
+    private void fillNote(long segment, long place) {
+        note.clear().putLong(start).putLong(segment).putLong(place);
+        note.putInt(checksum());
+    }
 
-void onSynced(long segment, long place) {
-fillNote(segment, place);
+    void onSynced(long segment, long place) {
+        fillNote(segment, place);
         try {
-            file.write(0, pages.clear().put(0, note.array()).put(Block.BYTES, note.array()).put(LAST_PAGE_AT, note.array()));
+            file.write(
+                    0,
+                    pages.clear()
+                            .put(0, note.array())
+                            .put(Block.BYTES, note.array())
+                            .put(LAST_PAGE_AT, note.array()));
         } catch (StorageException e) {
             throw explain(e);
         }

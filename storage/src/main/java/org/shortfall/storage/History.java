@@ -1,11 +1,11 @@
 package org.shortfall.storage;
 
-import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +54,12 @@ public final class History {
         }
 
         /** It goes by the last segment's header, so it may overlook that segment's own entries. */
-boolean reaches(long index) {
-SegmentHeader last = segments.isEmpty() ? null : segments.getLast().header();
-return last != null && last.highestIndex() >= index;
-}
+        boolean reaches(long index) {
+            SegmentHeader last = segments.isEmpty() ? null : segments.getLast().header();
+            return last != null && last.highestIndex() >= index;
+        }
 
-/** A rebuilt folder has a first segment too, but goes on from a peer's snapshot. */
+        /** A rebuilt folder has a first segment too, but goes on from a peer's snapshot. */
         boolean lacksNothingEarlier() {
             return hasFirstEntry()
                     && (snapshots.isEmpty() || !snapshots.getFirst().received());
@@ -227,20 +227,23 @@ return last != null && last.highestIndex() >= index;
     }
 
     /** The newest snapshot that the journal before it does not lead up to. A forked shard's first is none, as nothing came before it. */
-public Optional<SnapshotId> afterNewestGap() {
-for (int at = stretches.size() - 1; at >= 0; at--) {
-List<SnapshotFile> snapshots = stretches.get(at).snapshots;
-for (SnapshotFile snapshot : snapshots.reversed()) {
-boolean followsOlderRun = at > 0 && snapshot.id().equals(snapshots.getFirst().id());
-if (followsOlderRun ? !stretches.get(at - 1).reaches(snapshot.id().index()) : snapshot.received() && snapshot.id().term() > 0) {
-return Optional.of(snapshot.id());
-}
-}
-}
-return Optional.empty();
-}
+    public Optional<SnapshotId> afterNewestGap() {
+        for (int at = stretches.size() - 1; at >= 0; at--) {
+            List<SnapshotFile> snapshots = stretches.get(at).snapshots;
+            for (SnapshotFile snapshot : snapshots.reversed()) {
+                boolean followsOlderRun =
+                        at > 0 && snapshot.id().equals(snapshots.getFirst().id());
+                if (followsOlderRun
+                        ? !stretches.get(at - 1).reaches(snapshot.id().index())
+                        : snapshot.received() && snapshot.id().term() > 0) {
+                    return Optional.of(snapshot.id());
+                }
+            }
+        }
+        return Optional.empty();
+    }
 
-/** Opens one of the {@link #snapshots}, and checks only as much of it as is read. */
+    /** Opens one of the {@link #snapshots}, and checks only as much of it as is read. */
     public SnapshotReader read(SnapshotId id) {
         return starts().stream()
                 .filter(start -> start.snapshot.id().equals(id))

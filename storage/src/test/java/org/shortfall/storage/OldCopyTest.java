@@ -112,18 +112,18 @@ class OldCopyTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {0, 1, 2})
-void norDoTwoBadPages(int soundPage) throws IOException {
-try (TestNode node = start(data, machine)) {
-node.write(3);
-copyFiles(data, copy);
-node.write(1);
-}
-garble((soundPage + 1) % 3, (soundPage + 2) % 3);
-requireDamagedUntilRecorded(machine, false);
-}
+    @ValueSource(ints = {0, 1, 2})
+    void norDoTwoBadPages(int soundPage) throws IOException {
+        try (TestNode node = start(data, machine)) {
+            node.write(3);
+            copyFiles(data, copy);
+            node.write(1);
+        }
+        garble((soundPage + 1) % 3, (soundPage + 2) % 3);
+        requireDamagedUntilRecorded(machine, false);
+    }
 
-@Test
+    @Test
     void whatAPowerCutCanGarbleHidesNoCopyFromAnEarlierStart() throws IOException {
         run(data, machine, 3);
         copyFiles(data, copy);

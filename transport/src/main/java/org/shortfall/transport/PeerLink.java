@@ -1,11 +1,11 @@
 package org.shortfall.transport;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.Timing;
 import org.shortfall.transport.bundle.Outgoing;
@@ -49,8 +49,8 @@ final class PeerLink implements SocketBundle.Owner {
     private SocketBundle bulk;
     private long session;
     private long peerSession;
-/** Where the peer last dialed from. */
-private @Nullable InetAddress peerHost;
+    /** Where the peer last dialed from. */
+    private @Nullable InetAddress peerHost;
 
     /**
      * Whether this session has carried a message. A node that was frozen finds every connection that its peers dialed
@@ -130,14 +130,15 @@ private @Nullable InetAddress peerHost;
             throw new ProtocolException("there is no lane " + hello.lane());
         }
         InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-if (hello.session() != peerSession && !host.equals(peerHost) && silenceNs() < HEARD_WITHIN_NS) {
-throw new ProtocolException("another machine is running as " + peer.name() + ". If it has replaced this one, turn this one off");
-}
-boolean current = reconcile(hello);
+        if (hello.session() != peerSession && !host.equals(peerHost) && silenceNs() < HEARD_WITHIN_NS) {
+            throw new ProtocolException("another machine is running as " + peer.name()
+                    + ". If it has replaced this one, turn this one off");
+        }
+        boolean current = reconcile(hello);
         Handshake.greet(channel, hello.reply(session));
         if (current) {
             peerHost = host;
-attach(hello, channel, false);
+            attach(hello, channel, false);
         } else {
             var _ = channel.close();
         }

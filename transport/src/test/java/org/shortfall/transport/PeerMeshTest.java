@@ -1,19 +1,17 @@
 package org.shortfall.transport;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.EventLoopGroup;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -27,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -185,39 +185,47 @@ class PeerMeshTest {
     }
 
     @Test
-@EnabledOnOs(value = OS.LINUX, disabledReason = "It needs a second loopback address")
-void aSecondMachineGetsAMembersLinkOnlyOnceTheFirstHasGone() throws Exception {
-ClusterFolder folder = create("cluster", false);
-Member c = new Member(folder, "c1", true);
-Member a = new Member(folder, "a1", true);
-var _ = a.loop.every(PeerMesh.TICK_NS, () -> a.mesh.sendUrgent(2, List.of(new byte[1])));
-c.messages.take();
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "It needs a second loopback address")
+    void aSecondMachineGetsAMembersLinkOnlyOnceTheFirstHasGone() throws Exception {
+        ClusterFolder folder = create("cluster", false);
+        Member c = new Member(folder, "c1", true);
+        Member a = new Member(folder, "a1", true);
+        var _ = a.loop.every(PeerMesh.TICK_NS, () -> a.mesh.sendUrgent(2, List.of(new byte[1])));
+        c.messages.take();
 
-assertThat(answerToAnotherMachine(folder)).contains("another machine is running as a1");
+        assertThat(answerToAnotherMachine(folder)).contains("another machine is running as a1");
 
-a.mesh.close();
-c.lost.take();
-assertThat(answerToAnotherMachine(folder)).isEqualTo("admitted");
-}
+        a.mesh.close();
+        c.lost.take();
+        assertThat(answerToAnotherMachine(folder)).isEqualTo("admitted");
+    }
 
-private String answerToAnotherMachine(ClusterFolder folder) throws InterruptedException {
-Inbox<String> answers = new Inbox<>();
-EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-try {
-Channel channel = new Bootstrap().group(group).channel(NioSocketChannel.class).handler(new ChannelInboundHandlerAdapter())
-.connect(folder.config().node("c1").peerAddress().resolve(), new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 0)).sync().channel();
-channel.eventLoop().execute(() -> {
-Tls.forDialingPeer(folder, folder.config().node("a1")).secureDialed(channel, folder.config().node("c1"));
-Handshake.await(channel, _ -> answers.add("admitted"), answers::add);
-Handshake.greet(channel, new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0));
-});
-return answers.take();
-} finally {
-group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
-}
-}
+    private String answerToAnotherMachine(ClusterFolder folder) throws InterruptedException {
+        Inbox<String> answers = new Inbox<>();
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            Channel channel = new Bootstrap()
+                    .group(group)
+                    .channel(NioSocketChannel.class)
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(
+                            folder.config().node("c1").peerAddress().resolve(),
+                            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 0))
+                    .sync()
+                    .channel();
+            channel.eventLoop().execute(() -> {
+                Tls.forDialingPeer(folder, folder.config().node("a1"))
+                        .secureDialed(channel, folder.config().node("c1"));
+                Handshake.await(channel, _ -> answers.add("admitted"), answers::add);
+                Handshake.greet(channel, new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0));
+            });
+            return answers.take();
+        } finally {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
 
-@Test
+    @Test
     void turnsAwayOtherClustersShardsAndImpostors() throws Exception {
         ClusterFolder folder = create("cluster", true);
         NodeConfig a1 = folder.config().node("a1");

@@ -42,11 +42,11 @@ public final class FillIndex implements OriginalSink {
     private volatile Map<String, Long> gauges = gauges(0, 0, 0, 0);
     private volatile long missingSegments;
     private volatile boolean hasGap;
-private volatile boolean remakesOriginals;
-private volatile List<Span> remakable = List.of();
-private volatile long pieces;
-/** The gaps that neither this node's history nor the witnesses can fill. */
-private final List<Span> beyondRemaking = new ArrayList<>();
+    private volatile boolean remakesOriginals;
+    private volatile List<Span> remakable = List.of();
+    private volatile long pieces;
+    /** The gaps that neither this node's history nor the witnesses can fill. */
+    private final List<Span> beyondRemaking = new ArrayList<>();
 
     /** {@code boot} must differ at each start, and a sender must not be able to predict {@code random}. */
     public FillIndex(Disk disk, Executor executor, IndexHost host, long boot, RandomGenerator random) {
@@ -95,46 +95,46 @@ private final List<Span> beyondRemaking = new ArrayList<>();
     }
 
     /** For a shard with witnesses, whose journals can give originals that no node has. */
-public void remakeOriginals() {
-remakesOriginals = true;
-}
+    public void remakeOriginals() {
+        remakesOriginals = true;
+    }
 
-/** Whether it has all that the newest ledger relies on, or all of it that can still be had. */
-public boolean isWhole() {
-return !mayStillCopyFrom(_ -> true) && !mayRemake() && missingSegments == 0;
-}
+    /** Whether it has all that the newest ledger relies on, or all of it that can still be had. */
+    public boolean isWhole() {
+        return !mayStillCopyFrom(_ -> true) && !mayRemake() && missingSegments == 0;
+    }
 
-public boolean mayRemake() {
-return !remakable.isEmpty();
-}
+    public boolean mayRemake() {
+        return !remakable.isEmpty();
+    }
 
-/** The gaps in the originals that a {@link Remaker} may yet fill, oldest first. */
-List<Span> remakable() {
-return remakable;
-}
+    /** The gaps in the originals that a {@link Remaker} may yet fill, oldest first. */
+    List<Span> remakable() {
+        return remakable;
+    }
 
-long piecesReceived() {
-return pieces;
-}
+    long piecesReceived() {
+        return pieces;
+    }
 
-void addRemade(OriginalBlock block) {
-executor.execute(() -> {
-Objects.requireNonNull(parts).local.addRemade(block);
-block.release();
-});
-}
+    void addRemade(OriginalBlock block) {
+        executor.execute(() -> {
+            Objects.requireNonNull(parts).local.addRemade(block);
+            block.release();
+        });
+    }
 
-void endRemaking(Span gap, boolean isFinal, Runnable done) {
-runAndReview(index -> {
-index.local.endRemaking();
-if (isFinal) {
-beyondRemaking.add(gap);
-}
-});
-executor.execute(done);
-}
+    void endRemaking(Span gap, boolean isFinal, Runnable done) {
+        runAndReview(index -> {
+            index.local.endRemaking();
+            if (isFinal) {
+                beyondRemaking.add(gap);
+            }
+        });
+        executor.execute(done);
+    }
 
-/** These segments may have come by another way. */
+    /** These segments may have come by another way. */
     void recheck(Set<String> names) {
         runAndReview(index -> names.forEach(index.reports::recheck));
     }
@@ -234,10 +234,14 @@ executor.execute(done);
             Parts index = Objects.requireNonNull(parts);
             work.accept(index);
             List<Span> gaps = index.local.gaps();
-long missing = gaps.stream().mapToLong(Span::size).sum();
-remakable = !remakesOriginals || gaps.isEmpty() ? List.of() : gaps.stream().filter(gap -> beyondRemaking.stream().noneMatch(lost -> lost.contains(gap))).toList();
-index.refill.setMayRemakeOriginals(mayRemake() || (remakesOriginals && !index.reports.isRestored()));
-pieces = index.refill.pieces();
+            long missing = gaps.stream().mapToLong(Span::size).sum();
+            remakable = !remakesOriginals || gaps.isEmpty()
+                    ? List.of()
+                    : gaps.stream()
+                            .filter(gap -> beyondRemaking.stream().noneMatch(lost -> lost.contains(gap)))
+                            .toList();
+            index.refill.setMayRemakeOriginals(mayRemake() || (remakesOriginals && !index.reports.isRestored()));
+            pieces = index.refill.pieces();
             missingSegments = index.reports.missingCount();
             hasGap = missing + missingSegments > 0;
             if (hasGap) {

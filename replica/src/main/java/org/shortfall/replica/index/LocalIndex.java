@@ -28,7 +28,7 @@ public final class LocalIndex implements OriginalSink {
     final IndexFiles files;
     private @Nullable OriginalTable newest;
     private @Nullable OriginalTable remade;
-private Span required = Span.NONE;
+    private Span required = Span.NONE;
     private @Nullable IndexFile lastUseful;
 
     /** The file whose blocks a replay is giving again. */
@@ -61,31 +61,36 @@ private Span required = Span.NONE;
         }
         replayed = null;
         newest = append(newest, block);
-}
+    }
 
-/** Takes a block that a replay has made for a gap. */
-void addRemade(OriginalBlock block) {
-remade = append(remade, block);
-}
+    /** Takes a block that a replay has made for a gap. */
+    void addRemade(OriginalBlock block) {
+        remade = append(remade, block);
+    }
 
-void endRemaking() {
-save(remade);
-remade = null;
-}
+    void endRemaking() {
+        save(remade);
+        remade = null;
+    }
 
-private OriginalTable append(@Nullable OriginalTable present, OriginalBlock block) {
-OriginalTable table = present == null ? OriginalTable.ofCopies(ORIGINALS_PER_FILE) : present;
-if (table.isFull() || table.span().to() != block.span().from()) { save(table); table.restartAt(block.span().from()); } table.addCopyOf(block);
-return table;
-}
+    private OriginalTable append(@Nullable OriginalTable present, OriginalBlock block) {
+        OriginalTable table = present == null ? OriginalTable.ofCopies(ORIGINALS_PER_FILE) : present;
+        if (table.isFull() || table.span().to() != block.span().from()) {
+            save(table);
+            table.restartAt(block.span().from());
+        }
+        table.addCopyOf(block);
+        return table;
+    }
 
     /** Makes all durable. A file that is not full is replaced by a longer one next time, so that files stay few. */
     public void save() {
         save(newest);
-}
+    }
 
-private void save(@Nullable OriginalTable table) {
-if (table != null && table.span().size() > 0 && !files.oneContains(table.span())) { IndexFormat format = new IndexFormat(table.span());
+    private void save(@Nullable OriginalTable table) {
+        if (table != null && table.span().size() > 0 && !files.oneContains(table.span())) {
+            IndexFormat format = new IndexFormat(table.span());
             try (PendingFile file = files.create(format)) {
                 format.write(table.blocks(), file);
                 files.publish(file, format);

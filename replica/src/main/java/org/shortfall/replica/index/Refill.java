@@ -54,8 +54,8 @@ final class Refill {
     private final Map<String, Incoming> incoming = new LinkedHashMap<>();
     private final Map<Integer, PieceWindow> windows = new HashMap<>();
     private boolean running;
-private boolean mayRemakeOriginals;
-private long pieces;
+    private boolean mayRemakeOriginals;
+    private long pieces;
     private int changesOfPeer;
 
     /** Counts the timers, of which only the latest is obeyed. */
@@ -87,18 +87,18 @@ private long pieces;
     }
 
     /** While this node may yet make the originals that it lacks, it tells no peer to give up on them. */
-void setMayRemakeOriginals(boolean may) {
-mayRemakeOriginals = may;
-}
+    void setMayRemakeOriginals(boolean may) {
+        mayRemakeOriginals = may;
+    }
 
-/** How many pieces have come so far. */
-long pieces() {
-return pieces;
-}
+    /** How many pieces have come so far. */
+    long pieces() {
+        return pieces;
+    }
 
-void onFetch(int peer, IndexMessage.Fetch fetch) {
+    void onFetch(int peer, IndexMessage.Fetch fetch) {
         boolean begins = fetch.offset() == 0;
-boolean refuses = begins && !(mayRemakeOriginals && originals.isKindOf(fetch.name()));
+        boolean refuses = begins && !(mayRemakeOriginals && originals.isKindOf(fetch.name()));
         kindOf(fetch.name())
                 .flatMap(kind -> begins ? kind.offer(fetch.name()) : Optional.of(fetch.name()))
                 .flatMap(name -> piece(name, fetch.offset()))
@@ -128,7 +128,7 @@ boolean refuses = begins && !(mayRemakeOriginals && originals.isKindOf(fetch.nam
             return;
         }
         pieces++;
-Long askedAtNs = next.askedAtNsByOffset.remove(piece.offset());
+        Long askedAtNs = next.askedAtNsByOffset.remove(piece.offset());
         if (askedAtNs != null && piece.bytes().length == PIECE_BYTES) {
             window().onArrived(askedAtNs, host.monotonicNs());
         }

@@ -58,10 +58,10 @@ final class ReportFiles implements FileKind {
     }
 
     boolean isRestored() {
-return restored;
-}
+        return restored;
+    }
 
-long missingCount() {
+    long missingCount() {
         return newest == null ? 0 : newest.missingCount();
     }
 

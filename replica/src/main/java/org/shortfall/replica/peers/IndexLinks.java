@@ -1,17 +1,17 @@
 package org.shortfall.replica.peers;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
 import org.shortfall.replica.Environment;
-import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.Stages;
 import org.shortfall.replica.index.IndexHost;
 
 /** Takes the fill index's effects to the sequencer's thread, where the environment may be called. */
-public record IndexLinks(int self, Stages stages, Environment environment, BooleanSupplier fetchesOriginals, Clock clock)
+public record IndexLinks(
+        int self, Stages stages, Environment environment, BooleanSupplier fetchesOriginals, Clock clock)
         implements IndexHost {
     @Override
     public List<Integer> peers() {

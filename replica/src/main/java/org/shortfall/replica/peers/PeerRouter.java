@@ -1,8 +1,8 @@
 package org.shortfall.replica.peers;
 
-import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.shortfall.consensus.Settings;
@@ -23,9 +23,9 @@ public final class PeerRouter implements Environment {
     private static final int MOST_URGENT_BYTES = 4096;
 
     /** Longer than name servers usually cache an address. A link that is still missing then is broken, and all three serve despite it. */
-private static final long LINKS_COME_WITHIN_NS = TimeUnit.MINUTES.toNanos(1);
+    private static final long LINKS_COME_WITHIN_NS = TimeUnit.MINUTES.toNanos(1);
 
-public interface Listener {
+    public interface Listener {
         /** A message from this member, by either route. */
         void onMessage(int member, byte[] message);
 
@@ -44,9 +44,9 @@ public interface Listener {
         final LinkHealth link;
         boolean detoured;
         int losses;
-boolean wasHeardDirectly;
+        boolean wasHeardDirectly;
 
-Peer(int member, long nowNs) {
+        Peer(int member, long nowNs) {
             this.member = member;
             this.link = new LinkHealth(nowNs);
         }
@@ -58,7 +58,7 @@ Peer(int member, long nowNs) {
     private final Listener listener;
     private final List<Peer> peers;
     private final long startedAtNs;
-private long serial;
+    private long serial;
     private long beaconAtNs;
     private boolean hasUnreportedLoss;
     private int losses;
@@ -75,7 +75,7 @@ private long serial;
         this.listener = listener;
         long nowNs = clock.monotonicNs();
         startedAtNs = nowNs;
-beaconAtNs = nowNs - Timing.BEAT_NS;
+        beaconAtNs = nowNs - Timing.BEAT_NS;
         lossReportedAtNs = nowNs - Timing.PROBATION_NS;
         peers = IntStream.range(0, Settings.VOTERS)
                 .filter(member -> member != settings.self())
@@ -160,15 +160,16 @@ beaconAtNs = nowNs - Timing.BEAT_NS;
     }
 
     /** Whether it has just started, and has so far reached a peer only by way of the other. It could not stand in for that other. */
-public boolean awaitsDirectLink() {
-return clock.monotonicNs() - startedAtNs < LINKS_COME_WITHIN_NS && peers.stream().anyMatch(peer -> peer.detoured && !peer.wasHeardDirectly);
-}
+    public boolean awaitsDirectLink() {
+        return clock.monotonicNs() - startedAtNs < LINKS_COME_WITHIN_NS
+                && peers.stream().anyMatch(peer -> peer.detoured && !peer.wasHeardDirectly);
+    }
 
-private void onBeacon(Peer from, Beacon beacon) {
+    private void onBeacon(Peer from, Beacon beacon) {
         Peer other = third(from);
         long nowNs = clock.monotonicNs();
         from.link.onBeacon(beacon, nowNs);
-from.wasHeardDirectly = true;
+        from.wasHeardDirectly = true;
         other.link.onReport(beacon.thirdsSerial(), nowNs);
         if (beacon.losses() != from.losses && other.detoured) {
             listener.onMessagesLost(other.member);

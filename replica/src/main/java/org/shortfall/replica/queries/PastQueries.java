@@ -1,7 +1,5 @@
 package org.shortfall.replica.queries;
 
-import org.shortfall.storage.DamagedFileException;
-import org.shortfall.replica.files.FoundDamage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +30,9 @@ import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.replica.files.FoundDamage;
 import org.shortfall.replica.room.ShardRoom;
+import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.StorageException;
 
 /** Questions about earlier positions, answered by replaying the node's files. Such answers are always stale. */
@@ -42,12 +42,12 @@ public final class PastQueries {
     private final Supplier<Audit> files;
     private final ShardRoom room;
     private final FoundDamage damage;
-private final Clock clock;
+    private final Clock clock;
     private final KeptReplay kept;
     private volatile long askedAtNs;
 
     public PastQueries(Supplier<Audit> files, ShardRoom room, FoundDamage damage, Clock clock) {
-this.damage = damage;
+        this.damage = damage;
         this.files = files;
         this.room = room;
         this.clock = clock;
@@ -170,9 +170,9 @@ this.damage = damage;
         } catch (NotRecordedException e) {
             throw new QueryException(Failure.Cause.UNAVAILABLE, String.valueOf(e.getMessage()));
         } catch (DamagedFileException e) {
-damage.onFound(e);
-throw new QueryException(Failure.Cause.UNAVAILABLE, e.getMessage() + ": ask another site");
-} catch (StorageException e) {
+            damage.onFound(e);
+            throw new QueryException(Failure.Cause.UNAVAILABLE, e.getMessage() + ": ask another site");
+        } catch (StorageException e) {
             if (e.isMissingFile()) {
                 throw new QueryException(
                         Failure.Cause.UNAVAILABLE, "this node dropped some history as it was being read");

@@ -1,7 +1,5 @@
 package org.shortfall.replica.queries;
 
-import org.shortfall.replica.files.FoundDamage;
-import org.shortfall.replica.peers.PeerRouter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,11 +19,12 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.Tag;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.service.NodeStatus;
-import org.shortfall.replica.Environment;
 import org.shortfall.replica.ReplicaSettings;
 import org.shortfall.replica.ReplicaState;
+import org.shortfall.replica.files.FoundDamage;
 import org.shortfall.replica.index.FillIndex;
 import org.shortfall.replica.inputs.Intake;
+import org.shortfall.replica.peers.PeerRouter;
 import org.shortfall.replica.peers.StateHashes;
 import org.shortfall.replica.room.ShardRoom;
 
@@ -40,7 +39,7 @@ public final class StatusReport {
     private final PriceDesk desk;
     private final ShardRoom room;
     private final HistoryReach history;
-private final FoundDamage damage;
+    private final FoundDamage damage;
     private final PeerRouter environment;
     private final Clock clock;
     private volatile @Nullable Counts lastCounts;
@@ -71,7 +70,9 @@ private final FoundDamage damage;
             FillIndex index,
             PriceDesk desk,
             ShardRoom room,
-            HistoryReach history, FoundDamage damage, PeerRouter environment,
+            HistoryReach history,
+            FoundDamage damage,
+            PeerRouter environment,
             Clock clock) {
         this.settings = settings;
         this.sequencer = sequencer;
@@ -82,7 +83,7 @@ private final FoundDamage damage;
         this.desk = desk;
         this.room = room;
         this.history = history;
-this.damage = damage;
+        this.damage = damage;
         this.environment = environment;
         this.clock = clock;
     }
@@ -142,12 +143,12 @@ this.damage = damage;
             return "serving, but " + room.shortage();
         }
         if (damage.needsRepair()) {
-return "serving, but its journal is damaged, and it starts again once both peers can do without it: replace no other node yet";
-}
-if (environment.awaitsDirectLink()) {
-return "serving, but it reaches one peer only by way of the other: restart no other node yet";
-}
-if (progress.mayLackForkFiles()) {
+            return "serving, but its journal is damaged, and it starts again once both peers can do without it: replace no other node yet";
+        }
+        if (environment.awaitsDirectLink()) {
+            return "serving, but it reaches one peer only by way of the other: restart no other node yet";
+        }
+        if (progress.mayLackForkFiles()) {
             return "serving, but still without the files that its shard keeps for a new shard: replace no other node yet";
         }
         return isCopyingIndex(core)
@@ -172,8 +173,8 @@ if (progress.mayLackForkFiles()) {
                 && (core.leader() == Sequencer.NOBODY ? ledger : progress.readable()) != null
                 && hashes.verdict() == StateHashes.Verdict.TRUSTED
                 && !progress.mayLackForkFiles()
-&& !damage.needsRepair()
-&& !environment.awaitsDirectLink()
+                && !damage.needsRepair()
+                && !environment.awaitsDirectLink()
                 && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();
@@ -182,7 +183,7 @@ if (progress.mayLackForkFiles()) {
         gauges.putAll(room.gauges());
         gauges.putAll(history.gauges());
         totals.put("entries", core.commitIndex());
-totals.put("damaged_reads", damage.count());
+        totals.put("damaged_reads", damage.count());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
         gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
         gauges.put("rules_version", ledger == null ? 0L : ledger.version().number());

@@ -1,8 +1,5 @@
 package org.shortfall.replica.witness;
 
-import org.shortfall.protocol.ByteReader;
-import org.shortfall.prices.WitnessClock;
-import org.shortfall.storage.DamagedFileException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -18,11 +15,14 @@ import org.shortfall.consensus.Snapshot;
 import org.shortfall.consensus.Status;
 import org.shortfall.model.Clock;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.prices.WitnessClock;
+import org.shortfall.protocol.ByteReader;
 import org.shortfall.replica.Environment;
 import org.shortfall.replica.ShardMember;
 import org.shortfall.replica.files.JournalWriter;
 import org.shortfall.replica.files.Recovered;
 import org.shortfall.replica.peers.Topic;
+import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Journal;
 
@@ -51,7 +51,7 @@ public final class Witness implements ShardMember {
     private final Environment environment;
     private final DataFolder folder;
     private final WitnessFiles files;
-private final WitnessClock time;
+    private final WitnessClock time;
     private final Journal journal;
     private final JournalWriter writer;
     private final Sequencer sequencer;
@@ -82,7 +82,7 @@ private final WitnessClock time;
         this.clock = clock;
         this.environment = environment;
         files = new WitnessFiles(folder);
-time = new WitnessClock(clock);
+        time = new WitnessClock(clock);
         Recovered recovered = Recovered.ofWitness(folder, settings, threads.files(), environment::log);
         journal = recovered.journal();
         writer = new JournalWriter(journal, threads.journal(), this::onDurable);
@@ -101,9 +101,9 @@ time = new WitnessClock(clock);
             isMeasuringDisk = true;
             threads.files().execute(() -> {
                 if (folder.freeBytes() < DISK_RESERVE_BYTES) {
-folder.dropSpares();
-}
-long freeBytes = folder.freeBytes();
+                    folder.dropSpares();
+                }
+                long freeBytes = folder.freeBytes();
                 threads.sequencer().execute(() -> reviewRoom(freeBytes));
             });
         }
@@ -116,12 +116,14 @@ long freeBytes = folder.freeBytes();
         try {
             if (Topic.of(message) == Topic.SEQUENCER) {
                 sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
-} else if (Topic.of(message) == Topic.PRICES) {
-ByteReader in = new ByteReader(message, 1, message.length - 1);
-// The asker checks the header, which says how it names instruments, against its own.
-byte[] header = in.raw(Integer.BYTES);
-time.answer(in.raw(in.remaining())).ifPresent(pong -> environment.send(member, Topic.PRICES.wrap(List.of(header, pong)), false));
-} } catch (InvalidInputException | MalformedException e) {
+            } else if (Topic.of(message) == Topic.PRICES) {
+                ByteReader in = new ByteReader(message, 1, message.length - 1);
+                // The asker checks the header, which says how it names instruments, against its own.
+                byte[] header = in.raw(Integer.BYTES);
+                time.answer(in.raw(in.remaining()))
+                        .ifPresent(pong -> environment.send(member, Topic.PRICES.wrap(List.of(header, pong)), false));
+            }
+        } catch (InvalidInputException | MalformedException e) {
             if (!hasLoggedUnreadable) {
                 hasLoggedUnreadable = true;
                 environment.log("dropped a message from " + names.get(member) + ": " + e.getMessage());
@@ -199,11 +201,11 @@ time.answer(in.raw(in.remaining())).ifPresent(pong -> environment.send(member, T
         public void readEntries(EntryRead read) {
             threads.files().execute(() -> {
                 try {
-files.fill(read);
-                threads.sequencer().execute(() -> sequencer.onEntriesRead(read));
-} catch (DamagedFileException e) {
-threads.sequencer().execute(() -> environment.rebuild(String.valueOf(e.getMessage())));
-}
+                    files.fill(read);
+                    threads.sequencer().execute(() -> sequencer.onEntriesRead(read));
+                } catch (DamagedFileException e) {
+                    threads.sequencer().execute(() -> environment.rebuild(String.valueOf(e.getMessage())));
+                }
             });
         }
 
@@ -234,7 +236,8 @@ threads.sequencer().execute(() -> environment.rebuild(String.valueOf(e.getMessag
         @Override
         public void onHistoryGivenUp() {
             folder.condemnAsAbandoned();
-            environment.rebuild("its journal is from before a recovery or from an image of its memory, and may hold entries that the shard gave up");
+            environment.rebuild(
+                    "its journal is from before a recovery or from an image of its memory, and may hold entries that the shard gave up");
         }
 
         @Override
