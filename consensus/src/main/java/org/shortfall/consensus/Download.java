@@ -27,6 +27,10 @@ final class Download {
     private final TreeMap<Long, byte[]> early = new TreeMap<>();
     private long requestedBytes;
     private long receivedBytes;
+    /** The chunks in this range are known to be lost, and are asked for again as the window reaches them. */
+    private long lostFromBytes;
+
+    private long lostToBytes;
     private long writtenBytes;
     private long arrivedAt;
     private long askedAt;
@@ -94,6 +98,11 @@ final class Download {
     }
 
     void advance() {
+        for (; lostFromBytes < Math.min(lostToBytes, receivedBytes + windowBytes()); lostFromBytes += chunkBytes) {
+            if (lostFromBytes >= receivedBytes && !early.containsKey(lostFromBytes)) {
+                request(lostFromBytes, lengthAt(lostFromBytes));
+            }
+        }
         while (requestedBytes < snapshot.sizeBytes() && requestedBytes - writtenBytes < windowBytes()) {
             if (receivedBytes == requestedBytes) {
                 arrivedAt = clock.now();
@@ -122,6 +131,11 @@ final class Download {
             gapNs = Math.min(LONGEST_GAP_NS, silentNs / 2);
         }
         requestMissing();
+        if (!early.isEmpty() || silentNs >= 2 * LONGEST_GAP_NS) {
+            // Otherwise each narrowed window would wait out a silence of its own.
+            lostFromBytes = receivedBytes + Math.ceilDiv(windowBytes(), chunkBytes) * chunkBytes;
+            lostToBytes = requestedBytes;
+        }
     }
 
     /** As much as the link carries in the time of a retry. More would only queue, ahead of the entries that share the link. */
