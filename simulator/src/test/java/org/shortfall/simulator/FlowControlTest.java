@@ -200,9 +200,11 @@ class FlowControlTest {
             assertThat(again.outcomes).containsOnly(entry(Outcome.DUPLICATE, saved), entry(Outcome.SAVED, 1000));
             assertThat(forwarded)
                     .as("fills that went to the leader")
-                    .isNotEmpty()
+                    .hasSizeBetween(1000, 2000)
                     .allMatch(sequence -> sequence >= saved);
-            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L);
+            // A link that breaks has the new fills that are under way sent again, and each copy takes a position.
+            long sentAgain = forwarded.size() - 1000L;
+            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L + sentAgain);
         });
     }
 
