@@ -121,6 +121,9 @@ final class LoadCommand extends Subcommand {
     @Mixin
     private GoodUntilOption goodUntil;
 
+    @Option(names = "--legs-share-ids", description = "In executions, a spread's legs on one side may have one exec_id.")
+    private boolean legsShareIds;
+
     @Option(
             names = "--valid-through",
             paramLabel = "DATE",
@@ -220,7 +223,7 @@ final class LoadCommand extends Subcommand {
             InputFile file;
             FileCheck check;
             try (RowProgress progress = new RowProgress("Checking", RowProgress.UNKNOWN_TOTAL)) {
-                file = new InputFile(csv.open(source, kind, cluster), kind);
+                file = new InputFile(csv.open(source, kind, cluster), kind, legsShareIds);
                 defined = instrumentsFor(file, source, cluster);
                 check = FileCheck.of(file, defined, progress);
                 if (check.badRows().isEmpty()) {

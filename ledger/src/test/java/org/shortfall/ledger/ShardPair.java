@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.function.Supplier;
 import static org.shortfall.ledger.ContractDesk.call;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
@@ -26,8 +27,12 @@ final class ShardPair {
     }
 
     ShardPair(Version version) {
-        first = shard(version);
-        second = shard(version);
+        this(() -> shard(version));
+    }
+
+    ShardPair(Supplier<Desk> shard) {
+        first = shard.get();
+        second = shard.get();
     }
 
     private static Desk shard(Version version) {

@@ -55,9 +55,10 @@ class TimesOfExpiryTest {
         assertThat(unsettled(desk)).isEmpty();
     }
 
-    @Test
-    void oneOutsideUsdWithNoTimeIsFlaggedOnItsLastDayUntilItStatesOne() {
-        Desk desk = desk(Version.CURRENT, "JPY");
+    @ParameterizedTest
+    @CsvSource({"JPY", "USD"})
+    void aFutureWithNoTimeIsFlaggedOnItsLastDayUntilItStatesOne(String currency) {
+        Desk desk = desk(Version.CURRENT, currency);
         assertThat(unsettled(desk)).isEmpty();
 
         desk.clock(DAY_10);
@@ -68,16 +69,18 @@ class TimesOfExpiryTest {
     }
 
     @Test
-    void oneInUsdWithNoTimeLastsItsWholeDay() {
-        Desk desk = desk(Version.CURRENT, "USD");
+    void anOptionOnAStockInUsdWithNoTimeLastsItsWholeDay() {
+        Desk desk = new Desk(terms("X kind=stock price=100"), terms("C kind=call underlying=X strike=110 price=1 expiry=1970-01-11"),
+                account("A", 0), new OpeningPosition("A", "", "C", 1));
         desk.clock(DAY_10 + 29 * HOUR);
 
         assertThat(unsettled(desk)).isEmpty();
     }
 
-    @Test
-    void theUpgradeFlagsOneThatVersion5TookForLive() {
-        Desk desk = desk(Version.V5, "JPY");
+    @ParameterizedTest
+    @CsvSource({"V5, JPY", "V6, USD"})
+    void theUpgradeFlagsOneThatAnEarlierVersionTookForLive(Version version, String currency) {
+        Desk desk = desk(version, currency);
         desk.clock(DAY_10 + 20 * HOUR);
         assertThat(unsettled(desk)).isEmpty();
 

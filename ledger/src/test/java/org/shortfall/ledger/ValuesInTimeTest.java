@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.ContractDesk.split;
@@ -337,6 +338,49 @@ class ValuesInTimeTest {
 
         desk.send(new Fill("oms", 1, "A", "", "X", 10, price("100"), 100 * SECOND));
         assertThat(flags()).containsExactly(Cause.UNCHECKED_REPEAT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"split, false", "split, true", "dividend, false", "dividend, true"})
+    void aFillWithTheTimeZeroIsNotPlacedAgainstAnAction(String action, boolean reversed) {
+        desk.clock(300);
+        inOrder(reversed, new Fill("oms", 1, "A", "", "X", 10, price("100"), 0),
+                action.equals("split") ? split(1, 5, 4, 200, 300) : dividend(1, "1", 200, "regular"));
+
+        assertThat(flags()).contains(Cause.UNCLEAR_ORDER);
+    }
+
+    @Test
+    void aWholeRowThatComesAloneIsNoEdit() {
+        desk.clock(300);
+        save(row("X long_rate=0.5 stated_at=200"));
+        Input replayed = Rows.terms("X kind=stock price=100 long_rate=0.25");
+
+        assertThat(outcomeOfLone(replayed)).isEqualTo(Outcome.REFUSED);
+        assertThat(outcomeOfLone(Stated.asEdit(replayed))).isEqualTo(Outcome.SAVED);
+        assertThat(outcomeOfLone(Rows.terms("X long_rate=0.3"))).isEqualTo(Outcome.SAVED);
+    }
+
+    /** The rig would take any undated input that is not marked as a row for an edit. */
+    private Outcome outcomeOfLone(Input input) {
+        return desk.send(Stated.asRows(List.of(Stated.asLoneInput(input))).getFirst());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INSTRUMENTS, ''", "INSTRUMENTS, ' stated_at=100'", "OVERRIDES, ''", "OVERRIDES, ' stated_at=100'"})
+    void aRowThatIsLoadedAgainMayVouchForLongerUnlessALaterOneSaysOtherwise(RowKind kind, String time) {
+        desk.clock(300);
+        String cells = kind == RowKind.OVERRIDES ? "instrument=X price=90 operator=kim reason=halted" : "instrument=Y kind=stock feed=manual price=90";
+        BiFunction<Integer, String, Outcome> load = (untilS, stated) ->
+                desk.send(Stated.asRows(List.of(Rows.of(kind, cells + " now=%d good_until=".formatted(stated.isEmpty() ? 300 : 500) + untilS + stated))).getFirst());
+        assertThat(List.of(load.apply(400, time), load.apply(900, time))).containsOnly(Outcome.SAVED);
+        desk.fill("A", kind == RowKind.OVERRIDES ? "X" : "Y", 1, "90", 300);
+        desk.clock(500);
+        assertThat(flags()).isEmpty();
+
+        assertThat(load.apply(450, " stated_at=500")).isEqualTo(Outcome.SAVED);
+        assertThat(load.apply(950, time)).isEqualTo(Outcome.REFUSED);
+        assertThat(flags()).containsExactly(Cause.OLD_PRICE);
     }
 
     private void holdCall() {

@@ -53,7 +53,20 @@ public interface Stated<T extends Input> {
         return nowNs > 0 && timeNs > nowNs + MOST_AHEAD_NS;
     }
 
-    /** What a node makes of the only input of a call. Any input that is not undated stays as it is. */
+    /**
+     * What a node makes of the only input of a call. A change of some terms is an edit. A whole row may be from an old file that is
+     * replayed one row at a time, so it is an edit only if its sender says so.
+     */
+    static Input asLoneInput(Input input) {
+        boolean isWhole = input instanceof Instrument
+                || input instanceof Account
+                || input instanceof Scenarios
+                || (input instanceof InstrumentChange terms && terms.kind() != null && terms.price() != null)
+                || (input instanceof AccountChange account && account.cash() != null);
+        return isWhole ? input : asEdit(input);
+    }
+
+    /** Declares an input with no time to be an edit that has just been made. Any other stays as it is. */
     static Input asEdit(Input input) {
         return undatedAs(WHEN_SENT, input);
     }

@@ -10,8 +10,16 @@ import java.util.stream.Stream;
 import org.shortfall.model.Input;
 import org.shortfall.model.rows.RowKind;
 
-/** A CSV file as inputs. */
-public record InputFile(CsvTable table, RowKind kind) {
+/**
+ * A CSV file as inputs.
+ *
+ * @param legsShareIds the legs of a spread may have one ExecID, so that only their instruments tell them apart
+ */
+public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds) {
+    public InputFile(CsvTable table, RowKind kind) {
+        this(table, kind, false);
+    }
+
     /** Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row. */
     public void forEach(ObjIntConsumer<Input> consumer, BadRows badRows) {
         forEach(FileSlice.WHOLE, consumer, badRows);
@@ -43,7 +51,7 @@ public record InputFile(CsvTable table, RowKind kind) {
     }
 
     RowKey keyOf(Input input) {
-        return RowKey.of(input, table::symbolOf);
+        return RowKey.of(input, table::symbolOf, legsShareIds);
     }
 
     Path path() {

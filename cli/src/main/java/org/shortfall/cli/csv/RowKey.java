@@ -37,7 +37,7 @@ import org.shortfall.model.UnbookedReport;
 record RowKey(String columns, String first, String second, String third, long number) {
     private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
 
-    static RowKey of(Input input, UnaryOperator<String> symbols) {
+    static RowKey of(Input input, UnaryOperator<String> symbols, boolean legsShareIds) {
         return switch (input) {
             case InstrumentChange row -> new RowKey("instrument", row.instrument(), "", "", 0);
             case Scenarios row -> new RowKey("instrument", row.instrument(), "", "", 0);
@@ -47,8 +47,7 @@ record RowKey(String columns, String first, String second, String third, long nu
                         "account, book and instrument", row.account(), row.book(), symbols.apply(row.instrument()), 0);
             case Fill row -> numbered(row.source(), row.sequence());
             case Amendment.OfFill row -> numbered(row.source(), row.sequence());
-            // A spread's legs may share its ExecID, and only their shard knows whether they do.
-            case Execution row -> text(row.id(), symbols.apply(row.instrument()));
+            case Execution row -> text(row.id(), legsShareIds ? symbols.apply(row.instrument()) : "");
             case Amendment.OfExecution row -> text(row.id(), "");
             case CashMovement row -> numbered(row.source(), row.sequence());
             case Split row -> numbered(row.source(), row.sequence());

@@ -61,6 +61,7 @@ class UnclearFilesTest {
     Path folder;
 
     private Spelling spelling = Spelling.UNSTATED;
+    private boolean legsShareIds;
     private Directory directory = Directory.of(DEFINED);
 
     @ParameterizedTest
@@ -601,8 +602,9 @@ class UnclearFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"OAK, 10 ELM 7 OAK", "ELM, but other content"})
-    void legsOnOneSideMayShareTheirSummarysExecId(String second, String expected) {
+    @CsvSource({"true, OAK, 10 ELM 7 OAK", "true, ELM, but other content", "false, OAK, but other content"})
+    void legsOnOneSideMayShareTheirSummarysExecId(boolean isDeclared, String second, String expected) {
+        legsShareIds = isDeclared;
         String text = EXECUTION + "~v,2027-01-05,S1,A,buy,ELM,10,50~v,2027-01-05,S1,A,buy," + second + ",7,50";
         assertThat(read(RowKind.EXECUTIONS, text, UnclearFilesTest::figure)).contains(expected);
     }
@@ -668,7 +670,7 @@ class UnclearFilesTest {
         try {
             Path path = Files.writeString(folder.resolve("file.csv"), text.replace('~', '\n') + "\n");
             return new InputFile(
-                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory), kind);
+                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory), kind, legsShareIds);
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -136,11 +136,17 @@ public final class RecentFills implements Section {
 
     /** These instruments' fills that are dated at this time or later, oldest first. */
     public List<Trade> since(long timeNs, BitSet instruments) {
+        return between(timeNs, Long.MAX_VALUE, instruments);
+    }
+
+    /** The same, up to and including a time. */
+    public List<Trade> between(long timeNs, long lastNs, BitSet instruments) {
         FillChains linked = linked();
         LongStream.Builder found = LongStream.builder();
         instruments.stream()
                 .forEach(instrument -> linked.forEach(instrument, oldest(), fill -> {
                     if (pageOf(fill)[rowOf(fill) + TIME] >= timeNs
+                            && pageOf(fill)[rowOf(fill) + TIME] <= lastNs
                             && isOwnAccount.test((int) pageOf(fill)[rowOf(fill) + ACCOUNT])) {
                         found.add(fill);
                     }

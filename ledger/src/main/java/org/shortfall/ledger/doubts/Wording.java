@@ -105,7 +105,7 @@ public enum Wording {
     EXPIRED_ON("it expired on %s"),
     UNDERLYING_SETTLED("its underlying has been settled"),
     EXPIRED_AT("it expired at %s"),
-    NO_TIME_OF_EXPIRY("it expires on %s and may already have done so, as it is not in USD: state its expires_at"),
+    NO_TIME_OF_EXPIRY("it expires on %s and may already have done so: state its expires_at"),
 
     // Corporate actions and terms.
     AFTER_SPLIT("a split of %s for %s"),
@@ -165,6 +165,7 @@ public enum Wording {
             "%s was in a merger whose buyer had only just got its symbol, so the two changes may have crossed: reconcile the holders, then confirm it"),
     AMENDED_IN_OLD_SHARES("a trade in %s was changed after a statement, and a split from between the two came later"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
+    TRADED_AT_ZERO("a trade with the time 0 was put before a split or a dividend: if it is later, bust it and send it with its time; then dismiss this"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),
     LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(

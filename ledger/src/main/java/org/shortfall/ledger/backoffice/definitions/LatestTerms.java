@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Set;
@@ -33,6 +35,9 @@ public final class LatestTerms {
 
     private static final String SAVED_IN_PART = "the rest was saved, but ";
 
+    private static final Map<TermColumn, TermColumn> DATED =
+            new EnumMap<>(Map.of(TermColumn.DATED_OVERRIDE, TermColumn.OVERRIDE, TermColumn.DATED_GOOD_UNTIL, TermColumn.GOOD_UNTIL));
+
     public final TermTimes ofInstruments = new TermTimes();
 
     private final Sections state;
@@ -42,6 +47,9 @@ public final class LatestTerms {
         this.state = state;
         restatements = new Restatements(state);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, this::dateStoredTerms);
+        // Version 6 did not record which rows had a time of their own.
+        state.versions.onActivation(RuleChange.LONGER_LIFE_NEEDS_NO_TIME, () -> state.instruments.forEachListed(
+                id -> DATED.forEach((dated, column) -> ofInstruments.set(id, Set.of(dated), ofInstruments.timeNs(id, column)))));
     }
 
     /** Earlier versions kept no times, so all that is known of a stored value is that it stood at their last input. */
@@ -145,6 +153,10 @@ public final class LatestTerms {
         boolean isDated = isDated(statedNs);
         int id = restatements.idOf(plain);
         ToLongFunction<TermColumn> heldNs = column -> row.isNew() ? TermTimes.NEVER : heldNs(row.times(), id, column);
+        if (isLoadedAgainForLonger(plain, row, id, statedNs)) {
+            Input again = withTime(plain, statedNs, id);
+            return new Taken(again, apply.apply(again));
+        }
         if (!isDated && !row.changed().isEmpty()) {
             throw new InvalidInputException(
                     "this would change the %s of %s, and may be an old row: give the time as of which it is right in stated_at, or for a whole file with --stated-at"
@@ -191,6 +203,15 @@ public final class LatestTerms {
                         : new Verdict(Outcome.SAVED, SAVED_IN_PART + describe(row, later, heldNs)));
     }
 
+    /** A length such as {@code --good-until 8h} ends later each time that its file is loaded. Only a dated row since stands in its way. */
+    private boolean isLoadedAgainForLonger(Input plain, Restatement row, int id, long statedNs) {
+        TermColumn life = plain instanceof PriceOverride ? TermColumn.DATED_OVERRIDE : TermColumn.DATED_GOOD_UNTIL;
+        return state.versions.has(RuleChange.LONGER_LIFE_NEEDS_NO_TIME)
+                && statedNs != Stated.WHEN_SENT
+                && restatements.onlyVouchesForLonger(plain, row)
+                && ofInstruments.timeNs(id, life) == Math.max(TermTimes.NEVER, statedNs);
+    }
+
     /** Gives the input back the time that every shard needs. An undated repeat of an override is as old as the one that stands. */
     private Input withTime(Input plain, long statedNs, int id) {
         return switch (plain) {
@@ -228,6 +249,9 @@ public final class LatestTerms {
         row.times().set(id, columns, timeNs);
         if (isDated && row.times() == ofInstruments) {
             state.mergedTerms.restated(id, columns);
+            if (state.versions.has(RuleChange.LONGER_LIFE_NEEDS_NO_TIME)) {
+                ofInstruments.set(id, TermColumn.where(DATED.keySet(), life -> columns.contains(DATED.get(life))), timeNs);
+            }
         }
     }
 

@@ -65,6 +65,22 @@ record Restatements(Sections state) {
         };
     }
 
+    /** Whether the input has the price that stands, and differs only by a later {@code good_until}. */
+    boolean onlyVouchesForLonger(Input input, Restatement row) {
+        if (input instanceof PriceOverride sent) {
+            PriceOverride standing = state.adjustments.of(idOf(sent)).override();
+            return standing != null
+                    && sent.goodUntilNs() > standing.goodUntilNs()
+                    && standing.goodUntil(sent.goodUntilNs()).equals(sent.given(standing.instrument(), standing.timeNs()));
+        } else if (!row.changed().equals(Set.of(TermColumn.GOOD_UNTIL)) || !row.stated().contains(TermColumn.PRICE)) {
+            return false;
+        }
+        Instrument old = state.instruments.defined(row.name());
+        RiskTerms sent = input instanceof Instrument whole ? whole.risk() : ((InstrumentChange) input).risk();
+        return old != null
+                && Objects.requireNonNullElse(sent.goodUntilNs(), 0L) > Objects.requireNonNullElse(old.risk().goodUntilNs(), 0L);
+    }
+
     private boolean wasNeverOverridden(int id) {
         return state.latestTerms.ofInstruments.timeNs(id, OVERRIDE) == TermTimes.NEVER
                 && state.adjustments.of(id).override() == null;

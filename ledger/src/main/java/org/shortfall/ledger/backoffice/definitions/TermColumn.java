@@ -59,7 +59,11 @@ public enum TermColumn {
     /** No column: as of when an option's first terms were stated. Every shard keeps it. */
     DEFINITION,
     /** No column: as of when a row last changed what an option pays. Every shard keeps it. */
-    REDEFINITION;
+    REDEFINITION,
+    /** No column: the time of the latest override that stated one. */
+    DATED_OVERRIDE,
+    /** No column: the same for {@link #GOOD_UNTIL}. */
+    DATED_GOOD_UNTIL;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

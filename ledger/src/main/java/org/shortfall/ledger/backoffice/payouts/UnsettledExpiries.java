@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.naming.OsiSymbol;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -23,7 +24,7 @@ import org.shortfall.model.Times;
  * states, or else as its expiry date ends. An option also ends with its underlying, as in a cash merger.
  */
 public final class UnsettledExpiries {
-    /** The first market of a date opens this long before midnight in UTC. A contract outside USD may expire from then on. */
+    /** The first market of a date opens this long before midnight in UTC. A contract outside America may expire from then on. */
     private static final long FIRST_OPENING_NS = Duration.ofHours(4).toNanos();
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -40,13 +41,16 @@ public final class UnsettledExpiries {
 
     public UnsettledExpiries(Sections state) {
         this.state = state;
-        state.versions.onActivation(
-                RuleChange.TIMES_OF_EXPIRY,
-                () -> state.instruments.forEachListed(id -> {
-                    if (earlyNs(id) != NEVER) {
-                        review(id);
-                    }
-                }));
+        state.versions.onActivation(RuleChange.TIMES_OF_EXPIRY, this::reviewEarly);
+        state.versions.onActivation(RuleChange.DOLLARS_EXPIRE_ANYWHERE, this::reviewEarly);
+    }
+
+    private void reviewEarly() {
+        state.instruments.forEachListed(id -> {
+            if (earlyNs(id) != NEVER) {
+                review(id);
+            }
+        });
     }
 
     /** The journal's time has moved on from {@code beforeNs}, or back if a wrong clock was corrected. */
@@ -119,10 +123,20 @@ public final class UnsettledExpiries {
             return statedNs;
         }
         return expiry == null
-                        || definition.terms().currency() == Terms.USD
+                        || tradesInAmerica(id)
                         || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
                 ? NEVER
                 : Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
+    }
+
+    /** Exchanges in Asia list futures, and options on them and on indices, in dollars too. */
+    private boolean tradesInAmerica(int id) {
+        Terms terms = state.instruments.get(id).terms();
+        return terms.currency() == Terms.USD
+                && (!state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE)
+                        || (terms.kind().isOption()
+                                && (state.instruments.get(terms.underlying()).terms().kind() == Kind.STOCK
+                                        || OsiSymbol.parse(state.names.instruments().name(id)) != null)));
     }
 
     private @Nullable Long statedNs(int id) {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import java.util.BitSet;
 import java.util.List;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
@@ -39,6 +40,33 @@ public final class UndatedFills {
         }
         long mark = state.adjustments.markInForce(instrument);
         return Math.abs(price - split.ratio().priceBefore(mark)) < Math.abs(price - mark);
+    }
+
+    /** Follows a trade whose sender left its time at zero, which puts it before every action. */
+    public void bookedAtZero(int account, int instrument) {
+        if (state.adjustments.of(instrument).splits() != null || state.dividends.latestPaidNs(instrument) != 0) {
+            doubtAtZero(account, instrument);
+        }
+    }
+
+    /** Follows a split or a dividend. If it is late, the trades that are dated zero may be from after it. */
+    void booked(int stock, long actionNs) {
+        if (actionNs < state.calendar.bodyNs() && state.versions.has(RuleChange.ZERO_IS_NO_TIME)) {
+            BitSet family = new BitSet();
+            family.set(stock);
+            state.instruments.forEachOptionOn(stock, family::set);
+            state.recentFills.between(Long.MIN_VALUE, 0, family).forEach(trade -> bookedAtZero(trade.account(), trade.instrument()));
+        }
+    }
+
+    private void doubtAtZero(int account, int instrument) {
+        if (state.versions.has(RuleChange.ZERO_IS_NO_TIME)) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.UNCLEAR_ORDER)
+                            .withInstrument(state.names.instruments().name(instrument))
+                            .withDetail(Wording.TRADED_AT_ZERO));
+        }
     }
 
     /** A late split has left these trades unconverted. */

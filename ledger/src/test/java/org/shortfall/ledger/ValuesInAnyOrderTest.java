@@ -1,0 +1,153 @@
+package org.shortfall.ledger;
+
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Tick;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Input;
+import org.shortfall.model.Reason;
+import org.shortfall.model.OpeningPosition;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.Random;
+import java.util.ArrayList;
+import java.util.List;
+import static org.shortfall.ledger.ValuesInTimeTest.row;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * A week of a stock's prices, overrides, dividends and a split reaches two shards. The model knows only the true order. Times are in
+ * seconds.
+ */
+class ValuesInAnyOrderTest {
+    private static final int WEEKS = 60;
+    private static final long STEP_S = 50_000;
+    private static final long END_S = 11 * STEP_S;
+
+    private enum Arrival {
+        LIVE,
+        LATE,
+        SHUFFLED
+    }
+
+    private record Event(long timeS, Input input) {}
+
+    /** In whole dollars. Every price and dividend before the split is even. */
+    private static final class Week {
+        final List<Event> events = new ArrayList<>();
+        long shares = 100;
+        long cash;
+        long market = 400;
+        long override;
+
+        Week(Random random) {
+            int splitStep = 1 + random.nextInt(12);
+            boolean hasPaid = false;
+            for (int step = 1; step <= 10; step++) {
+                long timeS = step * STEP_S;
+                long price = market + 2 * random.nextLong(-5, 6);
+                int choice = random.nextInt(5);
+                Input input;
+                if (step == splitStep) {
+                    input = ContractDesk.split(1, 2, 1, timeS, timeS);
+                    shares *= 2;
+                    market /= 2;
+                    override /= 2;
+                } else if (choice <= 1 && !hasPaid) {
+                    input = ValuesInTimeTest.dividend(step, "8", timeS, "regular");
+                    hasPaid = true;
+                    cash += 8 * shares;
+                    market -= 8;
+                    override = Math.max(0, override - 8);
+                } else if (choice <= 2) {
+                    input = ValuesInTimeTest.override(String.valueOf(price), timeS);
+                    override = price;
+                } else if (choice == 3 && override != 0) {
+                    input = new PriceRelease("X", "kim", "reopened").statedAt(timeS * SECOND);
+                    override = 0;
+                } else {
+                    input = tick(price, timeS);
+                    market = price;
+                }
+                events.add(new Event(timeS, input));
+            }
+        }
+
+        BigDecimal equity() {
+            return BigDecimal.valueOf(cash + shares * (override == 0 ? market : override));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Arrival.class)
+    void equityIsRightAndNothingIsFlagged(Arrival arrival) {
+        for (int seed = 0; seed < WEEKS; seed++) {
+            Random random = new Random(seed);
+            Week week = new Week(random);
+            if (arrival == Arrival.SHUFFLED) {
+                Collections.shuffle(week.events, random);
+            }
+            ShardPair shards = new ShardPair(() -> new Desk(
+                    row("X kind=stock price=400 feed=manual"), tick(400, 1), Inputs.account("A", 0), new OpeningPosition("A", "", "X", 100)));
+            for (Event event : week.events) {
+                send(shards, arrival == Arrival.LIVE ? event.timeS : END_S, event.input);
+            }
+
+            for (Desk shard : List.of(shards.first, shards.second)) {
+                assertThat(shard.equity("A")).as("seed %d: %s", seed, week.events).isEqualByComparingTo(week.equity());
+                assertThat(shard.rig.margin("A").incomplete()).as("seed %d: %s", seed, shard.rig.margin("A").reasons()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void aShardThatHearsLateCountsTheSameDayForAVector() {
+        ShardPair shards = new ShardPair();
+        Scenarios vector = new Scenarios("C", Collections.nCopies(Scenarios.POINTS, price("0.5")), price("100"), 60 * SECOND);
+        shards.decide(6_000, vector);
+        shards.second.clock(80_000);
+        shards.carry();
+        assertThat(shards.second.vector("C").gains()).isEqualTo(vector.gains());
+
+        shards.second.clock(86_460);
+        assertThat(shards.second.vector("C").gains()).isNotEqualTo(vector.gains());
+    }
+
+    @Test
+    void anEarlyStrikeIsConvertedOnceWhereTheSplitHasComeAlready() {
+        ShardPair shards = new ShardPair();
+        send(shards, 100, ContractDesk.split(1, 2, 1, 500, 100));
+        shards.decide(200, row("C strike=45 stated_at=200"));
+        shards.second.clock(600);
+        shards.carry();
+        shards.first.clock(600);
+
+        assertThat(List.of(shards.first, shards.second)).map(shard -> ContractDesk.terms(shard, "C")).containsOnly("C 45 x100");
+    }
+
+    @Test
+    void aLateOptionOwesTermsAtEveryShard() {
+        ShardPair shards = new ShardPair();
+        send(shards, 300, ValuesInTimeTest.dividend(1, "10", 200, "special"));
+        send(shards, 300, row("D kind=call underlying=X strike=110 price=5 expiry=1970-06-19 stated_at=100"));
+        shards.second.fill("A", "D", -1, "5", 300);
+
+        assertThat(ContractDesk.doubts(shards.second, "A")).contains(Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    private static void send(ShardPair shards, long nowS, Input input) {
+        shards.first.clock(nowS);
+        shards.second.clock(nowS);
+        shards.decide(nowS, input);
+        shards.carry();
+    }
+
+    private static Tick tick(long dollars, long timeS) {
+        return new Tick("X", dollars * Decimals.ONE, timeS * SECOND).goodUntil(Long.MAX_VALUE);
+    }
+}
