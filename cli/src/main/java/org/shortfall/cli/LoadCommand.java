@@ -121,7 +121,9 @@ final class LoadCommand extends Subcommand {
     @Mixin
     private GoodUntilOption goodUntil;
 
-    @Option(names = "--legs-share-ids", description = "In executions, a spread's legs on one side may have one exec_id.")
+    @Option(
+            names = "--legs-share-ids",
+            description = "In executions, a spread's legs on one side may have one exec_id.")
     private boolean legsShareIds;
 
     @Option(

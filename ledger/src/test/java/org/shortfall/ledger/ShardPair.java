@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import java.util.function.Supplier;
 import static org.shortfall.ledger.ContractDesk.call;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
@@ -8,6 +7,7 @@ import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Tick;

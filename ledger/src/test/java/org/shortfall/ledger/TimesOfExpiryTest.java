@@ -70,8 +70,11 @@ class TimesOfExpiryTest {
 
     @Test
     void anOptionOnAStockInUsdWithNoTimeLastsItsWholeDay() {
-        Desk desk = new Desk(terms("X kind=stock price=100"), terms("C kind=call underlying=X strike=110 price=1 expiry=1970-01-11"),
-                account("A", 0), new OpeningPosition("A", "", "C", 1));
+        Desk desk = new Desk(
+                terms("X kind=stock price=100"),
+                terms("C kind=call underlying=X strike=110 price=1 expiry=1970-01-11"),
+                account("A", 0),
+                new OpeningPosition("A", "", "C", 1));
         desk.clock(DAY_10 + 29 * HOUR);
 
         assertThat(unsettled(desk)).isEmpty();

@@ -1,24 +1,25 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Scenarios;
-import org.shortfall.model.Decimals;
-import org.shortfall.model.Tick;
-import org.shortfall.model.PriceRelease;
-import org.shortfall.model.Input;
-import org.shortfall.model.Reason;
-import org.shortfall.model.OpeningPosition;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.math.BigDecimal;
-import java.util.Collections;
-import java.util.Random;
-import java.util.ArrayList;
-import java.util.List;
-import static org.shortfall.ledger.ValuesInTimeTest.row;
-import static org.shortfall.ledger.Desk.price;
-import static org.shortfall.ledger.Desk.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.ValuesInTimeTest.row;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Tick;
 
 /**
  * A week of a stock's prices, overrides, dividends and a split reaches two shards. The model knows only the true order. Times are in
@@ -93,14 +94,21 @@ class ValuesInAnyOrderTest {
                 Collections.shuffle(week.events, random);
             }
             ShardPair shards = new ShardPair(() -> new Desk(
-                    row("X kind=stock price=400 feed=manual"), tick(400, 1), Inputs.account("A", 0), new OpeningPosition("A", "", "X", 100)));
+                    row("X kind=stock price=400 feed=manual"),
+                    tick(400, 1),
+                    Inputs.account("A", 0),
+                    new OpeningPosition("A", "", "X", 100)));
             for (Event event : week.events) {
                 send(shards, arrival == Arrival.LIVE ? event.timeS : END_S, event.input);
             }
 
             for (Desk shard : List.of(shards.first, shards.second)) {
-                assertThat(shard.equity("A")).as("seed %d: %s", seed, week.events).isEqualByComparingTo(week.equity());
-                assertThat(shard.rig.margin("A").incomplete()).as("seed %d: %s", seed, shard.rig.margin("A").reasons()).isFalse();
+                assertThat(shard.equity("A"))
+                        .as("seed %d: %s", seed, week.events)
+                        .isEqualByComparingTo(week.equity());
+                assertThat(shard.rig.margin("A").incomplete())
+                        .as("seed %d: %s", seed, shard.rig.margin("A").reasons())
+                        .isFalse();
             }
         }
     }
@@ -108,7 +116,8 @@ class ValuesInAnyOrderTest {
     @Test
     void aShardThatHearsLateCountsTheSameDayForAVector() {
         ShardPair shards = new ShardPair();
-        Scenarios vector = new Scenarios("C", Collections.nCopies(Scenarios.POINTS, price("0.5")), price("100"), 60 * SECOND);
+        Scenarios vector =
+                new Scenarios("C", Collections.nCopies(Scenarios.POINTS, price("0.5")), price("100"), 60 * SECOND);
         shards.decide(6_000, vector);
         shards.second.clock(80_000);
         shards.carry();
@@ -127,7 +136,9 @@ class ValuesInAnyOrderTest {
         shards.carry();
         shards.first.clock(600);
 
-        assertThat(List.of(shards.first, shards.second)).map(shard -> ContractDesk.terms(shard, "C")).containsOnly("C 45 x100");
+        assertThat(List.of(shards.first, shards.second))
+                .map(shard -> ContractDesk.terms(shard, "C"))
+                .containsOnly("C 45 x100");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.ContractDesk.split;
@@ -12,6 +11,7 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -344,7 +344,9 @@ class ValuesInTimeTest {
     @CsvSource({"split, false", "split, true", "dividend, false", "dividend, true"})
     void aFillWithTheTimeZeroIsNotPlacedAgainstAnAction(String action, boolean reversed) {
         desk.clock(300);
-        inOrder(reversed, new Fill("oms", 1, "A", "", "X", 10, price("100"), 0),
+        inOrder(
+                reversed,
+                new Fill("oms", 1, "A", "", "X", 10, price("100"), 0),
                 action.equals("split") ? split(1, 5, 4, 200, 300) : dividend(1, "1", 200, "regular"));
 
         assertThat(flags()).contains(Cause.UNCLEAR_ORDER);
@@ -370,9 +372,12 @@ class ValuesInTimeTest {
     @CsvSource({"INSTRUMENTS, ''", "INSTRUMENTS, ' stated_at=100'", "OVERRIDES, ''", "OVERRIDES, ' stated_at=100'"})
     void aRowThatIsLoadedAgainMayVouchForLongerUnlessALaterOneSaysOtherwise(RowKind kind, String time) {
         desk.clock(300);
-        String cells = kind == RowKind.OVERRIDES ? "instrument=X price=90 operator=kim reason=halted" : "instrument=Y kind=stock feed=manual price=90";
-        BiFunction<Integer, String, Outcome> load = (untilS, stated) ->
-                desk.send(Stated.asRows(List.of(Rows.of(kind, cells + " now=%d good_until=".formatted(stated.isEmpty() ? 300 : 500) + untilS + stated))).getFirst());
+        String cells = kind == RowKind.OVERRIDES
+                ? "instrument=X price=90 operator=kim reason=halted"
+                : "instrument=Y kind=stock feed=manual price=90";
+        BiFunction<Integer, String, Outcome> load = (untilS, stated) -> desk.send(Stated.asRows(List.of(Rows.of(
+                        kind, cells + " now=%d good_until=".formatted(stated.isEmpty() ? 300 : 500) + untilS + stated)))
+                .getFirst());
         assertThat(List.of(load.apply(400, time), load.apply(900, time))).containsOnly(Outcome.SAVED);
         desk.fill("A", kind == RowKind.OVERRIDES ? "X" : "Y", 1, "90", 300);
         desk.clock(500);

@@ -27,6 +27,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -156,12 +157,12 @@ class StaleByInstrumentTest {
                     new OpeningPosition("one", "", "BY-HAND", 1));
             assertThat(list(s).stale()).isFalse();
 
-            submit(s, stock("S1", "qiuet"));
+            submit(s, Stated.asEdit(stock("S1", "qiuet")));
             assertThat(read(s, s.b, "all").staleReasons()).map(Reason::cause).contains(Reason.Cause.NEVER_PRICED);
             assertThat(read(s, s.b, "one").stale()).isFalse();
             assertThat(list(s).stale()).isTrue();
 
-            submit(s, stock("S1", "quiet"));
+            submit(s, Stated.asEdit(stock("S1", "quiet")));
             assertThat(read(s, s.b, "all").stale()).isFalse();
             assertThat(list(s).stale()).isFalse();
         });
@@ -241,7 +242,7 @@ class StaleByInstrumentTest {
 
     private void sendImages(Scenario s, int stocks) {
         List<Tick> image = IntStream.range(0, stocks)
-                .mapToObj(id -> new Tick("S" + id, OPENING * ONE, 0))
+                .mapToObj(id -> new Tick("S" + id, OPENING * ONE, nowNs(s) - 3_600_000 * MS))
                 .toList();
         s.simulation.machines.forEach(machine -> publish(s, machine, true, image));
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
+import org.shortfall.model.Execution;
 import org.shortfall.model.OpeningPosition;
 
 /**
@@ -64,8 +65,13 @@ final class RepeatedKeys {
                     } else if (i >= 0 && keyChecks[i] == key.hashCode() && contents[i] != RowKey.contentHash(input)) {
                         badRows.add(
                                 line,
-                                "it has the same %s as line %d, but other content"
-                                        .formatted(key.columns(), firstLines[i]));
+                                "it has the same %s as line %d, but other content%s"
+                                        .formatted(
+                                                key.columns(),
+                                                firstLines[i],
+                                                input instanceof Execution && !file.legsShareIds()
+                                                        ? ": for a spread's legs, give --legs-share-ids"
+                                                        : ""));
                     }
                 },
                 new BadRows());

@@ -670,7 +670,9 @@ class UnclearFilesTest {
         try {
             Path path = Files.writeString(folder.resolve("file.csv"), text.replace('~', '\n') + "\n");
             return new InputFile(
-                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory), kind, legsShareIds);
+                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory),
+                    kind,
+                    legsShareIds);
         } catch (IOException e) {
             throw new AssertionError(e);
         }

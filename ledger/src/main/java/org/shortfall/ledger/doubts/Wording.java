@@ -165,7 +165,8 @@ public enum Wording {
             "%s was in a merger whose buyer had only just got its symbol, so the two changes may have crossed: reconcile the holders, then confirm it"),
     AMENDED_IN_OLD_SHARES("a trade in %s was changed after a statement, and a split from between the two came later"),
     MERGED_AFTER_ACTION("%s was merged only after a later split or dividend of its buyer"),
-    TRADED_AT_ZERO("a trade with the time 0 was put before a split or a dividend: if it is later, bust it and send it with its time; then dismiss this"),
+    TRADED_AT_ZERO(
+            "a trade with the time 0 was put before a split or a dividend: if it is later, bust it and send it with its time; then dismiss this"),
     UNDATED_AT_A_SPLIT("a fill with no time has the old shares' price: correct it, or dismiss this"),
     LATER_SPLIT_FIRST("a later split or adjustment took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(

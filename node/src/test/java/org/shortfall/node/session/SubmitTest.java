@@ -62,7 +62,7 @@ class SubmitTest extends WithCluster {
         long earlierStamp = home.state.lastStamp;
 
         home.holding = true;
-        CompletableFuture<Ack> change = second.submit(Instrument.stock("X", 2));
+        CompletableFuture<Ack> change = second.submit(Stated.asEdit(Instrument.stock("X", 2)));
         Runnable stamps = home.heldReplies.take();
         home.holding = false;
         Thread.sleep(900);
@@ -83,7 +83,8 @@ class SubmitTest extends WithCluster {
         Thread.sleep(600);
 
         home.holding = true;
-        CompletableFuture<List<Ack>> change = second.submitAll(List.of(Instrument.stock("X", 2)), () -> sinceNs);
+        CompletableFuture<List<Ack>> change =
+                second.submitAll(List.of(Stated.asEdit(Instrument.stock("X", 2))), () -> sinceNs);
         Runnable stamps = home.heldReplies.take();
         home.holding = false;
         Thread.sleep(200);

@@ -29,6 +29,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
@@ -140,8 +141,9 @@ public final class StagedDoubt {
                 forSubjects(subject ->
                         new Fill(name, subject.shard, subject.account, "", name, 1, PRICE, timeNs - LONG_NS));
             case MISPRINT, CONFIRMED_JUMP -> List.of(new Tick(name, 10 * PRICE, timeNs - 1).goodUntil(Long.MAX_VALUE));
-            case MISSED_EXPIRY -> List.of(terms(name, Instrument.MANUAL_FEED).withExpiry(today().minusDays(3)));
-            case WRONG_FEED -> List.of(terms(name, TickScript.feedName(TickScript.STEADY_FEED)));
+            case MISSED_EXPIRY ->
+                List.of(Stated.asEdit(terms(name, Instrument.MANUAL_FEED).withExpiry(today().minusDays(3))));
+            case WRONG_FEED -> List.of(Stated.asEdit(terms(name, TickScript.feedName(TickScript.STEADY_FEED))));
         };
     }
 
@@ -160,7 +162,7 @@ public final class StagedDoubt {
             case CONFIRMED_JUMP -> List.of(new PriceConfirmation(name, "check", "staged", timeNs + LONG_NS));
             case MISPRINT -> List.of(new Tick(name, PRICE, timeNs).goodUntil(Long.MAX_VALUE));
             case MISSED_EXPIRY -> List.of(new Expiry(name, PRICE));
-            case WRONG_FEED -> List.of(terms(name, Instrument.MANUAL_FEED));
+            case WRONG_FEED -> List.of(Stated.asEdit(terms(name, Instrument.MANUAL_FEED)));
         };
     }
 

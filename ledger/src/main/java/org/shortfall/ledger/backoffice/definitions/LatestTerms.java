@@ -1,9 +1,9 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import java.util.EnumMap;
-import java.util.Map;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -35,8 +35,8 @@ public final class LatestTerms {
 
     private static final String SAVED_IN_PART = "the rest was saved, but ";
 
-    private static final Map<TermColumn, TermColumn> DATED =
-            new EnumMap<>(Map.of(TermColumn.DATED_OVERRIDE, TermColumn.OVERRIDE, TermColumn.DATED_GOOD_UNTIL, TermColumn.GOOD_UNTIL));
+    private static final Map<TermColumn, TermColumn> DATED = new EnumMap<>(
+            Map.of(TermColumn.DATED_OVERRIDE, TermColumn.OVERRIDE, TermColumn.DATED_GOOD_UNTIL, TermColumn.GOOD_UNTIL));
 
     public final TermTimes ofInstruments = new TermTimes();
 
@@ -48,8 +48,10 @@ public final class LatestTerms {
         restatements = new Restatements(state);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, this::dateStoredTerms);
         // Version 6 did not record which rows had a time of their own.
-        state.versions.onActivation(RuleChange.LONGER_LIFE_NEEDS_NO_TIME, () -> state.instruments.forEachListed(
-                id -> DATED.forEach((dated, column) -> ofInstruments.set(id, Set.of(dated), ofInstruments.timeNs(id, column)))));
+        state.versions.onActivation(
+                RuleChange.LONGER_LIFE_NEEDS_NO_TIME,
+                () -> state.instruments.forEachListed(id -> DATED.forEach(
+                        (dated, column) -> ofInstruments.set(id, Set.of(dated), ofInstruments.timeNs(id, column)))));
     }
 
     /** Earlier versions kept no times, so all that is known of a stored value is that it stood at their last input. */
@@ -250,7 +252,8 @@ public final class LatestTerms {
         if (isDated && row.times() == ofInstruments) {
             state.mergedTerms.restated(id, columns);
             if (state.versions.has(RuleChange.LONGER_LIFE_NEEDS_NO_TIME)) {
-                ofInstruments.set(id, TermColumn.where(DATED.keySet(), life -> columns.contains(DATED.get(life))), timeNs);
+                ofInstruments.set(
+                        id, TermColumn.where(DATED.keySet(), life -> columns.contains(DATED.get(life))), timeNs);
             }
         }
     }

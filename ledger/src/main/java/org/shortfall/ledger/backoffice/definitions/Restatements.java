@@ -71,14 +71,17 @@ record Restatements(Sections state) {
             PriceOverride standing = state.adjustments.of(idOf(sent)).override();
             return standing != null
                     && sent.goodUntilNs() > standing.goodUntilNs()
-                    && standing.goodUntil(sent.goodUntilNs()).equals(sent.given(standing.instrument(), standing.timeNs()));
-        } else if (!row.changed().equals(Set.of(TermColumn.GOOD_UNTIL)) || !row.stated().contains(TermColumn.PRICE)) {
+                    && standing.goodUntil(sent.goodUntilNs())
+                            .equals(sent.given(standing.instrument(), standing.timeNs()));
+        } else if (!row.changed().equals(Set.of(TermColumn.GOOD_UNTIL))
+                || !row.stated().contains(TermColumn.PRICE)) {
             return false;
         }
         Instrument old = state.instruments.defined(row.name());
         RiskTerms sent = input instanceof Instrument whole ? whole.risk() : ((InstrumentChange) input).risk();
         return old != null
-                && Objects.requireNonNullElse(sent.goodUntilNs(), 0L) > Objects.requireNonNullElse(old.risk().goodUntilNs(), 0L);
+                && Objects.requireNonNullElse(sent.goodUntilNs(), 0L)
+                        > Objects.requireNonNullElse(old.risk().goodUntilNs(), 0L);
     }
 
     private boolean wasNeverOverridden(int id) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.naming.OsiSymbol;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
+import org.shortfall.model.naming.OsiSymbol;
 
 /**
  * Doubts each option or future that has expired, by the journal's time, until it is settled. It expires at the time that it
@@ -122,9 +122,7 @@ public final class UnsettledExpiries {
         if (statedNs != null) {
             return statedNs;
         }
-        return expiry == null
-                        || tradesInAmerica(id)
-                        || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
+        return expiry == null || tradesInAmerica(id) || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
                 ? NEVER
                 : Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
     }
@@ -135,8 +133,15 @@ public final class UnsettledExpiries {
         return terms.currency() == Terms.USD
                 && (!state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE)
                         || (terms.kind().isOption()
-                                && (state.instruments.get(terms.underlying()).terms().kind() == Kind.STOCK
-                                        || OsiSymbol.parse(state.names.instruments().name(id)) != null)));
+                                && (state.instruments
+                                                        .get(terms.underlying())
+                                                        .terms()
+                                                        .kind()
+                                                == Kind.STOCK
+                                        || OsiSymbol.parse(state.names
+                                                        .instruments()
+                                                        .name(id))
+                                                != null)));
     }
 
     private @Nullable Long statedNs(int id) {

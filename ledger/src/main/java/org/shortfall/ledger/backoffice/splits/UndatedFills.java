@@ -55,7 +55,9 @@ public final class UndatedFills {
             BitSet family = new BitSet();
             family.set(stock);
             state.instruments.forEachOptionOn(stock, family::set);
-            state.recentFills.between(Long.MIN_VALUE, 0, family).forEach(trade -> bookedAtZero(trade.account(), trade.instrument()));
+            state.recentFills
+                    .between(Long.MIN_VALUE, 0, family)
+                    .forEach(trade -> bookedAtZero(trade.account(), trade.instrument()));
         }
     }
 
