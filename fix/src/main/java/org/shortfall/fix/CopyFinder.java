@@ -34,13 +34,38 @@ final class CopyFinder {
         List<SessionCopy> newest() {
             BinaryOperator<SessionCopy> newer = BinaryOperator.maxBy(
                     comparingLong((SessionCopy copy) -> copy.latest().serial())
-                            .thenComparingInt(SessionCopy::writtenOffBefore));
+                            .thenComparingInt(SessionCopy::writtenOffBefore)
+                            .thenComparing(copy -> !copy.latest().isSecondHand()));
             Map<Long, SessionCopy> byConnection = new LinkedHashMap<>();
             byShard.stream()
                     .flatMap(Optional::stream)
                     .flatMap(List::stream)
                     .forEach(copy -> byConnection.merge(copy.latest().connection(), copy, newer));
             return List.copyOf(byConnection.values());
+        }
+
+        boolean lacksAShard() {
+            return byShard.stream().anyMatch(Optional::isEmpty);
+        }
+
+        /** If not, the connection's Logon had not been answered when the shards were asked. */
+        boolean mayHave(long connection) {
+            return lacksAShard()
+                    || newest().stream().anyMatch(copy -> copy.latest().connection() == connection);
+        }
+
+        /** Whether it is open, and only some shards list it as its own node told of it. The others may take a later one for the oldest. */
+        boolean isOpenAndPartlyKnown(long connection) {
+            long told = byShard.stream()
+                    .flatMap(Optional::stream)
+                    .flatMap(List::stream)
+                    .filter(copy -> copy.latest().connection() == connection
+                            && !copy.latest().isSecondHand())
+                    .count();
+            return told > 0
+                    && told < byShard.size()
+                    && newest().stream()
+                            .anyMatch(copy -> copy.isOpen() && copy.latest().connection() == connection);
         }
 
         boolean isKnownEverywhere(long connection) {

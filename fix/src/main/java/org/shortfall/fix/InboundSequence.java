@@ -95,6 +95,9 @@ final class InboundSequence {
         /** What came in its place tells of the same trade in other words. */
         boolean landmarkRebuilt;
 
+        /** The counterparty expects our first message, so it has no record of an earlier connection. */
+        boolean hasForgottenUs;
+
         boolean reportResent;
         int firstResent = Integer.MAX_VALUE;
         int skipped;
@@ -177,6 +180,11 @@ final class InboundSequence {
             isUndecided = false;
             listener.onSameSequence();
         }
+    }
+
+    /** The counterparty has said which of our numbers it expects next, by a ResendRequest or in its Logon. */
+    void onExpected(int ourNumber) {
+        recovery.hasForgottenUs |= isUndecided && ourNumber == 1;
     }
 
     void onAsked(Request request) {
@@ -532,6 +540,10 @@ final class InboundSequence {
             }
         } else if (isAfterDrop) {
             decideOnUnproven(next, UNPROVEN_LOGON);
+        } else if (recovery.hasForgottenUs) {
+            listener.onLoss(
+                    1,
+                    "it expects our numbers to start again, as after a reset, and resent no report from before its Logon");
         }
         decideOnSame();
     }

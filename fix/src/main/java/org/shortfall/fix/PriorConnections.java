@@ -55,6 +55,9 @@ final class PriorConnections {
         }
     }
 
+    /** Enough for a short gap and the check that follows it. Any other report can be asked for again. */
+    private static final int MOST_REMEMBERED = 2 * InboundSequence.MOST_IN_REQUEST;
+
     private final List<Earlier> earlier;
     private final int logonNumber;
     private final long logonSentNs;
@@ -77,6 +80,12 @@ final class PriorConnections {
     /** What a shard has told only after the Logon. These don't decide where the sequence goes on from. */
     private final List<Earlier> late = new ArrayList<>();
 
+    /** The open connections that some shard may have missed, until they have been judged. */
+    private List<Earlier> partlyKnown = List.of();
+
+    /** The first reports that were resent. One of them may be the last report of a connection that a shard tells of later. */
+    private final Set<Landmark> resent = new HashSet<>();
+
     /** Those whose Logon had a number under which a report has come. */
     private final Set<Long> reused = new HashSet<>();
 
@@ -92,7 +101,7 @@ final class PriorConnections {
         this.logonNumber = reset ? 1 : logonNumber;
         basis = earlier.reversed().stream()
                 .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber && !hasGoneFurther(each))
-                .filter(each -> !each.isOpening() && !isOver(each))
+                .filter(each -> !each.isOpening() && !isOver(each) && !isClosedAndReset(each))
                 .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
         if (basis == null || basis.bookmark.next() == 1) {
@@ -106,6 +115,14 @@ final class PriorConnections {
                 && earlier.stream()
                         .anyMatch(other ->
                                 other.isOpening() && other.logonNumber != 0 && other.logonNumber < one.bookmark.next());
+    }
+
+    /** Whether it was closed with no report to prove its sequence by, and the numbers have gone back since. Its number can match only by chance. */
+    private boolean isClosedAndReset(Earlier one) {
+        return !one.isOpen()
+                && !one.bookmark.landmark().isKnown()
+                && one.logonSentNs != 0
+                && isFollowedByUsedNumber(one);
     }
 
     /** These numbers were asked for, and had no report. A connection whose Logon had one of them was of this sequence. */
@@ -202,6 +219,9 @@ final class PriorConnections {
 
     /** A report has been resent. It may show that the sequence is that of another connection than was thought. */
     void onResent(Landmark report) {
+        if (resent.size() < MOST_REMEMBERED) {
+            resent.add(new Landmark(report.number(), report.fingerprint()));
+        }
         earlier.stream()
                 .filter(each -> each.logonNumber == report.number())
                 .forEach(each -> reused.add(each.connection));
@@ -219,8 +239,12 @@ final class PriorConnections {
                         && skipped.contains(each.logonNumber));
     }
 
-    /** Takes a later answer of the shards. Returns whether it has any news. */
-    boolean learnOf(List<Earlier> known) {
+    /**
+     * Takes a later answer of the shards. Returns whether it has any news.
+     *
+     * @param isPartlyKnown picks the open connections that some shard may have missed
+     */
+    boolean learnOf(List<Earlier> known, LongPredicate isPartlyKnown) {
         List<Earlier> news = known.stream()
                 .filter(each -> each.bookmark.next() <= logonNumber)
                 .filter(each -> each.bookmark.landmark().isKnown()
@@ -230,7 +254,26 @@ final class PriorConnections {
         late.addAll(news);
         news.stream().filter(each -> continued.contains(each.connection)).forEach(this::addContinued);
         takeUpSkippedLogons(late);
+        takeUp(late, each -> resent.contains(each.bookmark.landmark()));
+        partlyKnown = known.stream()
+                .filter(each -> isPartlyKnown.test(each.connection))
+                .filter(each -> known.stream().noneMatch(other -> other.continues.contains(each.connection)))
+                .toList();
         return !news.isEmpty();
+    }
+
+    /**
+     * The checks are over. Returns whether this node must tell of the loss of an older connection that is
+     * {@linkplain #partlyKnown partly known}. A shard that never heard of that connection can't see the loss by itself.
+     */
+    boolean takePartlyKnownLoss() {
+        List<Earlier> lost = partlyKnown.stream()
+                .filter(each -> !continued.contains(each.connection) && each.logonSentNs < logonSentNs)
+                .filter(each -> each.logonSentNs != 0 && (!isProved || isFollowedByUsedNumber(each)))
+                .toList();
+        partlyKnown = List.of();
+        lost.forEach(this::addContinued);
+        return !lost.isEmpty();
     }
 
     /**
@@ -301,10 +344,11 @@ final class PriorConnections {
 
     /**
      * Whether it is open with no report to prove its sequence by, and the numbers have gone back since its Logon. The shards may
-     * list connections out of order, so {@link Handshake#logonSentNs} says which is later.
+     * list connections out of order, so {@link Handshake#logonSentNs} says which is later. A late one counts even if it is closed, since
+     * a shard may have closed it as lost, and would take that back.
      */
     private boolean isSuperseded(Earlier one) {
-        return (one.isOpen() || one.isOpening())
+        return (one.isOpen() || one.isOpening() || late.contains(one))
                 && !one.bookmark.landmark().isKnown()
                 && one.logonSentNs != 0
                 && known().anyMatch(since -> since.logonSentNs >= one.logonSentNs && isFollowedByUsedNumber(since));

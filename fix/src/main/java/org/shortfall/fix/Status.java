@@ -25,4 +25,19 @@ record Status(
     boolean isLast() {
         return state == State.ABANDONED || state == State.DROPPED || state == State.LOGGED_OUT;
     }
+
+    /** The next report, which differs only in the connections that it accounts for. */
+    Status continuing(List<Long> connections) {
+        return new Status(
+                connection,
+                serial + 1,
+                state,
+                bookmark,
+                connections,
+                madeNs,
+                heardNs,
+                provedNs,
+                logonNumber,
+                logonSentNs);
+    }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.VenueRun.Conduct;
 
 /** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
@@ -88,13 +87,16 @@ class AnyVenueTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Only a stalled shard has the first connection's last report, so the other takes that connection for lost",
-            withExceptions = AssertionError.class)
-    void shardsThatStallInTurnDuringTwoReconnectionsFlagNobody() {
-        try (VenueRun run = new VenueRun(300188, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
+    @ParameterizedTest
+    @ValueSource(longs = {501388, 2404143})
+    void aReportThatIsResentBeforeAStalledShardTellsOfItsConnectionStillProvesIt(long seed) {
+        play(seed, Conduct.WELL_BEHAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {300188, 2408687})
+    void shardsThatStallInTurnDuringTwoReconnectionsFlagNobody(long seed) {
+        try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
             var _ = run.play();
         }
     }
@@ -148,13 +150,10 @@ class AnyVenueTest {
         play(28442, Conduct.WELL_BEHAVED);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A shard that was stalled hears of two connections in the wrong order, before the later has caught up",
-            withExceptions = AssertionError.class)
-    void connectionsThatAShardHearsOfOutOfOrderFlagNobody() {
-        play(28285, Conduct.WELL_BEHAVED);
+    @ParameterizedTest
+    @ValueSource(longs = {28285, 2506209})
+    void connectionsThatAShardHearsOfOutOfOrderFlagNobody(long seed) {
+        play(seed, Conduct.WELL_BEHAVED);
     }
 
     @Test
@@ -171,6 +170,11 @@ class AnyVenueTest {
     @ValueSource(longs = {2108288, 2205238})
     void aResetIsALossThoughOnlyAnUnansweredLogonShowedIt(long seed) {
         play(seed, Conduct.RECKLESS);
+    }
+
+    @Test
+    void aResetIsALossThoughTheConnectionThatShowedItHasBeenTakenUp() {
+        play(2409756, Conduct.RECKLESS);
     }
 
     @Test

@@ -16,11 +16,15 @@ final class ModelVenue {
     /** The BusinessMessageRejects that it has had. */
     final List<String> rejects = new ArrayList<>();
 
+    /** Every message that it has put on a connection. */
+    final List<String> written = new ArrayList<>();
+
     final FixSession session;
     private final Timeline time;
     private final Map<Integer, Kept> kept = new HashMap<>();
     private final boolean keepsReports;
     private int next = 1;
+    private int askedAtLogon;
     private Duration clockLag = Duration.ZERO;
     private @Nullable SimulatedSocket socket;
     private boolean ignoresResendRequests;
@@ -126,6 +130,11 @@ final class ModelVenue {
         }
     }
 
+    /** As an engine does that finds our Logon's number too high. */
+    void askAtLogonFor(int first) {
+        askedAtLogon = first;
+    }
+
     void sendHeartbeat() {
         if (isLoggedOn()) {
             write(next++, "0", "");
@@ -137,6 +146,9 @@ final class ModelVenue {
             case "A" -> {
                 isAccepted = true;
                 isLoggedOut = false;
+                if (askedAtLogon > 0) {
+                    write(next++, "2", "7=" + askedAtLogon + "|16=0|");
+                }
             }
             case "1" -> write(next++, "0", "112=" + message.field(112) + "|");
             case "2" -> resend(message.number(7), Math.min(message.number(16), next - 1));
@@ -168,7 +180,8 @@ final class ModelVenue {
     }
 
     private String frame(int number, String type, String body) {
-        return RawVenue.frame(
-                session, number, type, ModelTrades.TIME.format(time.now().minus(clockLag)), body);
+        written.add(RawVenue.frame(
+                session, number, type, ModelTrades.TIME.format(time.now().minus(clockLag)), body));
+        return written.getLast();
     }
 }

@@ -5,6 +5,8 @@ import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.SESSION;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.SessionHours;
 
 /** Reconnections at which the sequence numbers look right although fills are gone, on simulated time. */
@@ -173,8 +176,139 @@ class UnprovenLogonTest {
         cluster.assertFlagged();
     }
 
+    @Test
+    void thatVenueSendsTheSameBytesAsOneThatHadAQuietNight() {
+        UnprovenLogonTest quiet = new UnprovenLogonTest();
+        try (SimulatedCluster _ = quiet.cluster) {
+            int next = logOutWhenIdle();
+            venue.renumber();
+            trade(next - 1);
+            returnElsewhere();
+
+            quiet.logOutWhenIdle();
+            // The trades are drawn and never made, so that both histories have the same network delays.
+            IntStream.range(1, next).forEach(_ -> quiet.trades.next());
+            quiet.returnElsewhere();
+
+            assertThat(venue.written).hasSizeGreaterThan(next).isEqualTo(quiet.venue.written);
+        }
+    }
+
+    @Test
+    void itIsALossIfTheVenueHasResetOurNumbersToo() {
+        SimulatedNode node = logOn(false, false);
+        int next = tradeAndLogOut();
+        venue.renumber();
+        trade(next - 1);
+        venue.askAtLogonFor(1);
+        venue.beginLogon(node, false);
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 2", "true, false, 1", "false, true, 1"})
+    void aRequestForOurMessagesIsOtherwiseQuiet(boolean keepsReports, boolean resets, int first) {
+        SimulatedNode node = logOn(null, keepsReports);
+        tradeAndLogOut();
+        if (resets) {
+            venue.renumber();
+        }
+        venue.askAtLogonFor(first);
+        venue.beginLogon(node, false);
+        time.pass(A_WHILE);
+        assertThat(venue.isLoggedOn()).isTrue();
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+    }
+
+    /** The first node dies as it answers, or a little later. The new sequence may be past the old one's numbers. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, false, 0",
+        "0, false, 5",
+        "0, true, 0",
+        "0, true, 5",
+        "300, false, 0",
+        "300, false, 5",
+        "300, true, 0",
+        "300, true, 5"
+    })
+    void aResetIsALossAtAShardThatNeverHeardOfTheOldConnection(int livesMs, boolean otherShardStalls, int queued) {
+        loseAFillWhileTheFirstShardStalls(livesMs);
+        if (otherShardStalls) {
+            cluster.shards.getLast().goDown();
+            time.after(4000, cluster.shards.getLast()::comeBack);
+        }
+        venue.renumber();
+        trade(queued);
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    /** After a pause the first shard has heard of the old connection, but only after the new one. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "300, 0", "0, 3000", "300, 3000"})
+    void itStillIsIfTheResetsNodeDiesBeforeTheOtherShardReturns(int livesMs, int pauseMs) {
+        loseAFillWhileTheFirstShardStalls(livesMs);
+        List.of("b1", "c2").forEach(name -> cluster.start(name, venue.session, new SimulatedNode.Disk(venue.session)));
+        cluster.shards.getLast().goDown();
+        venue.renumber();
+        SimulatedNode second = cluster.logOn(venue, "a1");
+        time.pass(Duration.ofMillis(500));
+        second.kill();
+        cluster.shards.getLast().comeBack();
+        time.pass(Duration.ofMillis(pauseMs));
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void aLogonThatMatchesASequenceWhoseLossWasDismissedHidesNoLaterLoss() {
+        logOn(false, false);
+        time.pass(A_WHILE);
+        int next = cutWhenIdle(0);
+        venue.renumber();
+        cluster.logOn(venue, "b2");
+        time.pass(Duration.ofSeconds(1));
+        cluster.assertFlagged();
+        cluster.shards.forEach(shard -> shard.save(new GapDismissal("reset-V", "ann", "reconciled")));
+        cutWhenIdle(0);
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+        trade(next - venue.nextNumber());
+        returnElsewhere();
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void aDroppedSessionKeepsItsCauseWhenTheNextLogonFails() {
+        SimulatedNode node = logOn(true, true);
+        cutWhenIdle(1);
+        cluster.shards.forEach(LedgerShard::goDown);
+        venue.beginLogon(node, false);
+        assertThat(venue.awaitLogon()).isFalse();
+        assertThat(node.dropCopy.receiver().health().reason()).contains("no Logout", "Logon was refused");
+    }
+
+    private void loseAFillWhileTheFirstShardStalls(int livesMs) {
+        FixSession session = SESSION.withDelivery(null, true, SessionHours.NONE, null, null);
+        cluster.declare(session);
+        venue = new ModelVenue(time, session, true);
+        cluster.shards.getFirst().goDown();
+        SimulatedNode first = cluster.beginLogon(venue, "b2");
+        assertThat(time.passUntil(first.dropCopy.session()::isLoggedOn, A_WHILE))
+                .isTrue();
+        time.pass(Duration.ofMillis(livesMs));
+        first.kill();
+        trade(1);
+        cluster.shards.getFirst().comeBack();
+    }
+
     private int logOutWhenIdle() {
         logOn(false, false);
+        return tradeAndLogOut();
+    }
+
+    private int tradeAndLogOut() {
         trade(3);
         time.pass(Duration.ofMillis(2500));
         venue.logOut();

@@ -128,6 +128,23 @@ public record SessionProgress(
                 logonSentNs);
     }
 
+    /** The report that the connection would have left had its Logon gone unanswered. */
+    public SessionProgress logonOnly() {
+        return new SessionProgress(
+                source,
+                session,
+                node,
+                connection,
+                1,
+                State.ABANDONED,
+                SessionBookmark.START,
+                List.of(),
+                null,
+                logonNumber,
+                null,
+                logonSentNs);
+    }
+
     public boolean isSecondHand() {
         return SECOND_HAND.equals(timing);
     }

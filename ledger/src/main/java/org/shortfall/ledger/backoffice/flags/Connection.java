@@ -127,14 +127,16 @@ final class Connection {
         return latest.state() == State.ABANDONED;
     }
 
-    /** Whether its Logon had a number that the other had reached, which has been silent since. Logons have no dates before version 6. */
+    /** Whether it logged on after the other, which has been silent since. Logons have no dates before version 6. */
+    boolean cameAfter(Connection other) {
+        return latest.logonSentNs() > other.latest.logonSentNs() && other.aliveNs <= openedNs;
+    }
+
+    /** Whether it came after the other, with a number that the other had reached. */
     boolean mayHaveReset(Connection other) {
-        return latest.logonSentNs() > other.latest.logonSentNs()
-                && latest.logonNumber()
-                        < Math.max(
-                                other.latest.logonNumber() + 1,
-                                other.latest.bookmark().next())
-                && other.aliveNs <= openedNs;
+        int unused =
+                Math.max(other.latest.logonNumber() + 1, other.latest.bookmark().next());
+        return cameAfter(other) && latest.logonNumber() != 0 && latest.logonNumber() < unused;
     }
 
     boolean isOpen() {

@@ -42,6 +42,9 @@ public final class EarlyBookmarks implements Section {
     }
 
     SessionCopy advanced(SessionCopy copy) {
+        if (copy.latest().state() == SessionProgress.State.ABANDONED) {
+            return copy;
+        }
         SessionProgress early = byConnection.getOrDefault(copy.latest().connection(), copy.latest());
         return new SessionCopy(later(copy.latest(), early), copy.isOpen(), copy.writtenOffBefore());
     }

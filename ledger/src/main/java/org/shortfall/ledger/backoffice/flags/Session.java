@@ -68,6 +68,7 @@ final class Session {
                 takeUp(own, earlier);
             }
         }
+        takeLossBackIfContinued(own);
         if (isNew && looksForSuccessor) {
             takeUpBySuccessor(own);
         }
@@ -118,8 +119,8 @@ final class Session {
 
     /** A node sends its reports in order, so none can be late for a connection before its last of the same standing. */
     private void forgetOld() {
-        for (Connection abandoned : all(Connection::isAbandoned).reversed()) {
-            if (!isOnlySignOfReset(abandoned)) {
+        for (Connection abandoned : all(Connection::isAbandoned)) {
+            if (!isFirstSignOfReset(abandoned)) {
                 connections.remove(abandoned);
             }
         }
@@ -129,16 +130,17 @@ final class Session {
                     .filter(each ->
                             each.standing == old.standing && each.latest.node().equals(old.latest.node()))
                     .count();
-            if (!old.isWhole() && later >= (old.isOpen() ? MOST_UNPROVEN : 1)) {
+            if (!old.isWhole() && later >= (old.isOpen() ? MOST_UNPROVEN : 1) && !isFirstSignOfReset(old)) {
                 connections.remove(old);
             }
         }
     }
 
-    /** A Logon that was never answered brought no reports, but the next one may have counted past the numbers that it used again. */
-    private boolean isOnlySignOfReset(Connection abandoned) {
+    /** Such a connection owes nothing, but is still remembered, because the next Logon may have counted past the number that it used again. */
+    private boolean isFirstSignOfReset(Connection ended) {
         return any(open -> open.isOpen()
-                && all(each -> each.isAbandoned() && each.mayHaveReset(open)).equals(List.of(abandoned)));
+                && first(each -> (each.isAbandoned() || each.standing == Standing.REPLACED) && each.mayHaveReset(open))
+                        .equals(Optional.of(ended)));
     }
 
     /** {@link #setGap} must follow, once the coverage by other copies is up to date. */
@@ -189,7 +191,9 @@ final class Session {
 
     /** While another copy stands in for the session, the judgement waits until that copy has passed the Logon or has failed too. */
     private void beginAnew(Connection renumbered, Coverage coverage, long nowNs) {
-        if (coverage.coveredUntilNs() >= renumbered.openedNs) {
+        if (isHeardOfLate(renumbered)) {
+            all(Connection::isWhole).forEach(each -> each.standing = Standing.UNPROVEN);
+        } else if (coverage.coveredUntilNs() >= renumbered.openedNs) {
             all(Connection::isWhole).forEach(each -> each.close(Standing.CLOSED));
         } else if (isCoveredAt(nowNs, coverage)) {
             return;
@@ -198,6 +202,14 @@ final class Session {
         }
         renumbered.standing = Standing.WHOLE;
         coverage.interrupt();
+    }
+
+    /** Whether it began no new sequence, but is older than the connections that a stalled shard heard of first and took for the oldest. */
+    private boolean isHeardOfLate(Connection one) {
+        return one.latest.logonSentNs() != 0
+                && all(Connection::isWhole).stream()
+                        .allMatch(each ->
+                                each.cameAfter(one) && one.latest.continues().containsAll(each.latest.continues()));
     }
 
     private static boolean isCoveredAt(long nowNs, Coverage coverage) {
@@ -255,6 +267,22 @@ final class Session {
         gaps.close(Gaps.ofNewSequence(name));
         connections.forEach(each -> each.rivalOpenedNs = Connection.UNDATED);
         first.standing = first.isOpen() ? Standing.WHOLE : first.standing;
+    }
+
+    /**
+     * A connection that was taken for a new sequence may account for the old one after all, once a stalled shard has given its node the
+     * report to check by. Only version 6 dates its Logons, and has this rule.
+     */
+    private void takeLossBackIfContinued(Connection renumbered) {
+        List<Connection> lost = all(each -> each.rivalOpenedNs != Connection.UNDATED);
+        if (renumbered.latest.logonSentNs() != 0
+                && !lost.isEmpty()
+                && lost.stream()
+                        .allMatch(each -> each.rivalOpenedNs == renumbered.openedNs
+                                && each.latest.logonSentNs() != 0
+                                && renumbered.latest.continues().contains(each.latest.connection()))) {
+            takeLossBack(lost.getFirst());
+        }
     }
 
     private void coverOthers(Connection copy, long nowNs) {
@@ -332,8 +360,11 @@ final class Session {
     }
 
     List<SessionCopy> copies() {
-        return all(each -> each.standing != Standing.REPLACED || each.isAbandoned()).stream()
-                .map(each -> new SessionCopy(each.latest, each.isOpen(), each.writtenOffBefore))
+        return all(each -> each.standing != Standing.REPLACED || isFirstSignOfReset(each)).stream()
+                .map(each -> new SessionCopy(
+                        each.standing == Standing.REPLACED ? each.latest.logonOnly() : each.latest,
+                        each.isOpen(),
+                        each.writtenOffBefore))
                 .toList();
     }
 
