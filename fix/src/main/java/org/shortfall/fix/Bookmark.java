@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.shortfall.model.SessionBookmark.Origin;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -21,13 +22,13 @@ record Bookmark(
         Landmark landmark,
         boolean loggedOut,
         List<Integer> dropped,
-        boolean answersProbes) {
+        boolean answersProbes, @Nullable Origin origin) {
     static final Bookmark NEW = new Bookmark(1, 1, Landmark.NONE, true);
     static final Bookmark UNKNOWN = new Bookmark(1, 1, Landmark.NONE, false);
 
     /** All that the node's own file keeps. */
     Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut) {
-        this(firstMissing, next, landmark, loggedOut, List.of(), false);
+        this(firstMissing, next, landmark, loggedOut, List.of(), false, null);
     }
 
     /** What is missing from a copy that is closed is asked for once more, but has been dealt with. */
@@ -42,7 +43,7 @@ record Bookmark(
                 new Landmark(saved.landmark(), saved.fingerprint(), saved.trade()),
                 !copy.isOpen(),
                 copy.isOpen() ? saved.dropped() : List.of(),
-                saved.answersProbes());
+                saved.answersProbes(), saved.origin());
     }
 
     SessionBookmark toJournaled() {
@@ -55,22 +56,20 @@ record Bookmark(
                 answersProbes,
                 false,
                 0,
-                landmark.trade(),
-                0,
-                0);
+                landmark.trade(), 0, 0, origin);
     }
 
     /** The same, but not past this message. */
     Bookmark before(int number) {
-        return new Bookmark(Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes);
+        return new Bookmark(Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes, origin);
     }
 
     Bookmark withNoLogout() {
-        return new Bookmark(firstMissing, next, landmark, false, dropped, answersProbes);
+        return new Bookmark(firstMissing, next, landmark, false, dropped, answersProbes, origin);
     }
 
-    Bookmark answeringProbes(boolean answers) {
-        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers);
+    Bookmark with(boolean answers, @Nullable Origin since) {
+        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers, since);
     }
 
     /**

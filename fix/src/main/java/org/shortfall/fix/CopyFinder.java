@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.shortfall.model.Version;
 import static java.util.Comparator.comparingLong;
 
 import java.time.Duration;
@@ -68,6 +69,13 @@ final class CopyFinder {
                             .anyMatch(copy -> copy.isOpen() && copy.latest().connection() == connection);
         }
 
+        /** Whether every shard has shown that it runs version 7, and so can judge a break in the sequence. */
+        boolean allKeepOrigins() {
+            return byShard.stream()
+                    .allMatch(answer -> answer.orElse(List.of()).stream()
+                            .anyMatch(copy -> copy.latest().bookmark().origin() != null));
+        }
+
         boolean isKnownEverywhere(long connection) {
             return byShard.stream()
                     .allMatch(answer -> answer.orElse(List.of()).stream()
@@ -80,7 +88,7 @@ final class CopyFinder {
         List<CompletableFuture<List<SessionCopy>>> answers = new ArrayList<>();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
         for (int shard = 1; shard <= shards.client().cluster().shardCount(); shard++) {
-            answers.add(ask(shard, true));
+            answers.add(ask(shard, Version.V7));
             var _ = answers.getLast()
                     .thenRun(() -> scheduler.after(Reporter.SHARD_PATIENCE, () -> enough.complete(true)));
         }
@@ -90,16 +98,16 @@ final class CopyFinder {
         return enough.thenApply(_ -> merge(answers));
     }
 
-    /** A node of an older release refuses the times, or even the question, and then knows of no connection. */
-    private CompletableFuture<List<SessionCopy>> ask(int shard, boolean withLogonTimes) {
+    /** A node of an older release refuses the newer fields, or even the question, and then knows of no connection. */
+    private CompletableFuture<List<SessionCopy>> ask(int shard, Version reader) {
         return shards.client()
-                .query(shard, new Query.SessionCopies(name, withLogonTimes), Consistency.CONFIRMED)
+                .query(shard, new Query.SessionCopies(name, reader), Consistency.CONFIRMED)
                 .thenApply(seen -> seen.value().copies())
                 .exceptionallyCompose(failure -> {
                     if (!Booker.isInvalid(failure)) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    return withLogonTimes ? ask(shard, false) : CompletableFuture.completedFuture(List.of());
+                    return reader == Version.V5 ? CompletableFuture.completedFuture(List.of()) : ask(shard, reader == Version.V7 ? Version.V6 : Version.V5);
                 });
     }
 

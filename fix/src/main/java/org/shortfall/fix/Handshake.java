@@ -130,6 +130,29 @@ final class Handshake {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** The counterparty has used the connection, so the next one must go on with its sequence. Completes as {@link #abandon} does. */
+    CompletableFuture<?> drop() {
+        return tell(State.DROPPED).everywhere();
+    }
+
+    /** Whether the Logon's number shows messages that no shard awaits, as when reports were queued after a Logout. */
+    boolean showsUnseenMessages() {
+        List<SessionCopy> others = others().toList();
+        return logonNumber() > 1
+                && serial > 0
+                && others.stream()
+                        .noneMatch(other -> other.isOpen()
+                                || other.latest().bookmark().next() == logonNumber()
+                                || other.latest().logonNumber() + 1 == logonNumber());
+    }
+
+    private Stream<SessionCopy> others() {
+        return Stream.ofNullable(copies)
+                .flatMap(asked -> asked.getNow(Optional.empty()).stream())
+                .flatMap(answers -> answers.newest().stream())
+                .filter(other -> other.latest().connection() != connection);
+    }
+
     private Reporter.Told tell(State state) {
         return reporter.tell(new Status(
                 connection,
@@ -153,17 +176,12 @@ final class Handshake {
             return 0;
         }
         long sentNs = Math.min(held.getFirst().sentNs(), latestCredibleNs);
-        return Stream.ofNullable(copies)
-                .flatMap(asked -> asked.getNow(Optional.empty()).stream())
-                .flatMap(answers -> answers.newest().stream())
-                .map(SessionCopy::latest)
-                .filter(other -> other.connection() != connection)
-                .mapToLong(other -> other.logonSentNs() + 1)
+        return others().mapToLong(other -> other.latest().logonSentNs() + 1)
                 .reduce(Math.max(lastLogonNs + 1, sentNs), Math::max);
     }
 
     /** Zero while a Logon that was dialled has no answer. */
-    private int logonNumber() {
+    int logonNumber() {
         return held.isEmpty()
                 ? 0
                 : held.getFirst().flag(ResetSeqNumFlag.FIELD)

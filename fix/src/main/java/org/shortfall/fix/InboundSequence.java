@@ -32,6 +32,15 @@ final class InboundSequence {
         /** The last connection did not log out, and nothing shows that the Logon went on with its sequence. */
         void onUnprovenLogon(int number, String cause);
 
+        /** The same after a Logout. Nothing is missing unless the counterparty made reports while it was away. */
+        void onUnprovenAbsence();
+
+        /** It has skipped messages from an absence, and resent no earlier report to show that it would still have had them. */
+        void onUncheckedSkip(int number, String cause);
+
+        /** How many of these numbers are known to have been those of Logons. {@code to} is exclusive. */
+        int logonsAmong(int first, int to);
+
         /** Whether a resent report has shown the sequence to be that of some earlier connection. */
         boolean isKnownSequence();
 
@@ -98,7 +107,8 @@ final class InboundSequence {
         /** The counterparty expects our first message, so it has no record of an earlier connection. */
         boolean hasForgottenUs;
 
-        boolean reportResent;
+        boolean hasUncheckedSkip;
+boolean reportResent;
         int firstResent = Integer.MAX_VALUE;
         int skipped;
         int firstSkipped;
@@ -131,8 +141,7 @@ final class InboundSequence {
                 next,
                 isFirstReportNew && !isUndecided ? latest : landmark,
                 loggedOut,
-                dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
-                false);
+                dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS), false, null);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
@@ -159,8 +168,12 @@ final class InboundSequence {
             unconfirmed.clear();
             conclude();
         }
-        if (isUndecided && followsDrop && !resends && !recovery.landmarkFound && !recovery.reportResent) {
-            decideOnUnproven(next, UNPROVEN_LOGON);
+        if (isUndecided && !resends && !recovery.landmarkFound && !recovery.reportResent) {
+            if (followsDrop) {
+                decideOnUnproven(next, UNPROVEN_LOGON);
+            } else {
+                listener.onUnprovenAbsence();
+            }
         }
         decideOnSame();
     }
@@ -477,15 +490,23 @@ final class InboundSequence {
             } else {
                 recovery.firstSkipped = recovery.skipped == 0 ? first : recovery.firstSkipped;
                 recovery.skipped += skipped;
+ checkSkip(skipped, first, to);
             }
         }
         conclude();
     }
 
-    /**
-     * A GapFill over an absence is believed if the counterparty has resent some report. With none to resend, it is believed only
-     * if the session declares that reports are resent.
-     */
+    /** A store that was lost has only later reports, so nothing but an earlier one can vouch for a GapFill. */
+    private void checkSkip(int count, int first, int to) {
+        boolean followsReport = recovery.firstResent < first || (landmark.isKnown() && landmark.number() < first);
+        if (!followsReport && !recovery.hasUncheckedSkip && count > listener.logonsAmong(first, to)) {
+            recovery.hasUncheckedSkip = true;
+            listener.onUncheckedSkip(
+                    first, "it skipped %s, from %d, and has resent no report from before".formatted(messages(count), first));
+        }
+    }
+
+    /** With no report to check it by, a sequence counts as the same only if the session declares that reports are resent. */
     private void conclude() {
         if (!unconfirmed.isEmpty()) {
             return;
@@ -509,7 +530,7 @@ final class InboundSequence {
                     next, "it began a new sequence with no Logout seen, so the end of the old one may be gone");
             // A new sequence that has come this far has reports from early on. A store that was lost has only the
             // latest.
-            if (recovery.skipped > 0 && recovery.firstSkipped < recovery.firstResent) {
+            if (recovery.skipped > 0 && recovery.firstSkipped < recovery.firstResent && !recovery.hasUncheckedSkip) {
                 listener.onLoss(
                         recovery.firstSkipped,
                         "it has no report from before %d, and skipped %s"
@@ -535,16 +556,14 @@ final class InboundSequence {
                     .formatted(messages(recovery.skipped), recovery.firstSkipped);
             if (isAfterDrop) {
                 decideOnUnproven(recovery.firstSkipped, cause);
-            } else {
-                listener.onLoss(recovery.firstSkipped, cause);
-            }
+            } else if (!recovery.hasUncheckedSkip) { listener.onUncheckedSkip(recovery.firstSkipped, cause); }
         } else if (isAfterDrop) {
             decideOnUnproven(next, UNPROVEN_LOGON);
         } else if (recovery.hasForgottenUs) {
             listener.onLoss(
                     1,
                     "it expects our numbers to start again, as after a reset, and resent no report from before its Logon");
-        }
+        } else if (isUndecided) { listener.onUnprovenAbsence(); }
         decideOnSame();
     }
 }

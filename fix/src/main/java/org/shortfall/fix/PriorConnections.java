@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.shortfall.model.SessionBookmark.Origin;
 import static java.util.Comparator.comparingInt;
 
 import java.util.ArrayList;
@@ -160,6 +161,14 @@ final class PriorConnections {
                 .orElse(Bookmark.NEW);
     }
 
+    /** That of a reset of which the journal has only the Logon, if this one may go on from it. */
+    Optional<Origin> originInOpening() {
+        return earlier.stream()
+                .filter(each -> each.isOpening() && each.logonNumber == 1 && !isFollowedByUsedNumber(each))
+                .findFirst()
+                .map(each -> new Origin(each.connection, false));
+    }
+
     /** Whether it went on from a dropped connection's last report with no proof. Its own end does not settle what that one lost. */
     private boolean leftOneOpen(Earlier one) {
         return earlier.stream()
@@ -299,6 +308,16 @@ final class PriorConnections {
     /** Whether the shards will open a gap for the connection that the Logon seems to go on from, unless another copy stood in for it. */
     boolean isBasisLeftToShards() {
         return basis != null && basis.isOpen() && isLeftToShards.test(basis.connection);
+    }
+
+    /** How many of these numbers earlier Logons had, other than those of a sequence that is over. */
+    int logonsAmong(int first, int to) {
+        // The answer to a call whose node died has no number in the journal, but can have begun the sequence.
+        return (int) known().filter(each -> !each.hasLoggedOut && !isFollowedByUsedNumber(each))
+                .mapToInt(each -> each.isOpening() ? Math.max(1, each.logonNumber) : each.logonNumber)
+                .filter(number -> first <= number && number < to)
+                .distinct()
+                .count();
     }
 
     boolean isProved() {

@@ -70,6 +70,12 @@ class AnyVenueTest {
         assertThat(unflaggedAccounts(conduct, ModelTrades::new, 2)).isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void everyReportThatIsDiscardedWithinTheHoursIsFlagged(int copies) {
+        assertThat(unflaggedAccounts(Conduct.DISCARDING, ModelTrades::new, copies)).isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
+    }
+
     /** A store that was lost as a new sequence was resent; a reset before any report was saved, and a store that was lost during an absence. */
     @ParameterizedTest
     @CsvSource({"671, 0", "5544, 0", "6788, 0", "7831, 0", "2803, 4", "8134, 4"})

@@ -26,6 +26,10 @@ class InboundSequenceTest {
     private Unreadable unreadable = new Unreadable();
     private long reports;
     private boolean indistinct;
+
+/** The journal would have this Logon, whose number is 1. */
+private boolean hasLoggedOnFirst;
+
     private boolean resends = true;
     private InboundSequence sequence = startAt(Bookmark.NEW);
 
@@ -33,6 +37,18 @@ class InboundSequenceTest {
         return new InboundSequence(bookmark, resends, unreadable, new InboundSequence.Listener() {
             @Override
             public void onSameSequence() {}
+
+            @Override
+            public void onUnprovenAbsence() {}
+
+            @Override
+            public void onUncheckedSkip(int number, String cause) {
+                losses.add(cause);
+            }
+
+            @Override
+            public int logonsAmong(int first, int to) { return first == 1 && hasLoggedOnFirst ? 1 : 0;
+            }
 
             @Override
             public void onNewSequence() {}
@@ -68,6 +84,7 @@ class InboundSequenceTest {
     }
 
     private void logOn() {
+hasLoggedOnFirst |= day.isEmpty();
         // With nothing skipped and no report to show, a new day looks just like a venue that keeps no messages.
         indistinct |= day.size() + 1 == sequence.next() && day.stream().allMatch(message -> message == ADMIN);
         sequence.onLogon(make(false), false, false);
@@ -231,9 +248,7 @@ class InboundSequenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Reports that are lost before a sequence's first has come are gap-filled just as failed Logons are",
-            withExceptions = AssertionError.class)
+    
     void aStoreThatIsLostBeforeASequencesFirstReportIsALoss() {
         logOn();
         make(true);
@@ -296,15 +311,14 @@ class InboundSequenceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aGapFillBeforeAnyReportIsBelievedOnlyIfTheSessionDeclaresResends(boolean keepsReports) {
+    void aGapFillBeforeAnyReportIsALossWhateverTheSessionDeclares(boolean keepsReports) {
         resends = keepsReports;
         sequence = startAt(Bookmark.NEW);
         logOn();
         make(!keepsReports);
         logOn();
         resend(100, keepsReports);
-        assertThat(losses)
-                .isEqualTo(keepsReports ? List.of() : List.of("it resends no reports, and skipped 1 message, from 2"));
+        assertThat(losses).startsWith("it skipped 1 message, from 2, and has resent no report from before");
     }
 
     @Test

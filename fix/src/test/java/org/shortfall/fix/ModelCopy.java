@@ -35,8 +35,13 @@ final class ModelCopy {
     /** A Logon began a new sequence, no shard heard more of it, and the next was past the old numbers. So it may be a third. */
     boolean mayBeFlagged;
 
-    /** Whether there are reports of which the cluster can have no sign yet, as they were made after a Logout. */
-    boolean hasUnsignedReports;
+    /** It has begun a new sequence after a Logout within its hours, and may have discarded reports for all that the cluster knows. */
+    boolean hasResetWithinHours;
+
+    /** Whether it has made reports since its Logout. */
+    private boolean hasQueuedReports;
+
+    private final boolean discards;
 
     ModelCopy(VenueRun run, Conduct conduct, FixSession session) {
         this.run = run;
@@ -44,13 +49,14 @@ final class ModelCopy {
         time = run.time;
         shards = run.cluster.shards;
         isUnruly = conduct != Conduct.WELL_BEHAVED;
-        isReckless = conduct == Conduct.RECKLESS;
+        discards = conduct == Conduct.DISCARDING;
+isReckless = conduct == Conduct.RECKLESS || discards;
         Stream.of("a1", "b2", "c1").forEach(name -> nodes.add(start(name, new SimulatedNode.Disk(session))));
         venue = new ModelVenue(time, session, session.isKnownToResend());
     }
 
     void send(Report report) {
-        hasUnsignedReports |= venue.isLoggedOut();
+        hasQueuedReports |= venue.isLoggedOut();
         venue.send(report, true);
     }
 
@@ -105,13 +111,13 @@ final class ModelCopy {
         boolean isSettled = venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000;
         switch (time.random.nextInt(3)) {
             case 0 -> {
-                if (!hasUnsignedReports) {
+                if (!hasQueuedReports || (discards && run.isEveryReportDue())) {
                     venue.cut(time.chance(0.6));
                     renumber();
                 }
             }
             case 1 -> {
-                if (isSettled || hasSavedReport()) {
+                if (isSettled || hasSavedReport() || discards) {
                     venue.loseStore();
                 }
             }
@@ -127,7 +133,7 @@ final class ModelCopy {
         node = time.chance(0.5) ? node : time.random.nextInt(nodes.size());
         SimulatedNode old = nodes.get(node);
         // Until a node has checked a sequence that may be past the old one, it can't tell one new sequence from two.
-        boolean mustBeChecked = !isUnruly && isRenumbered && hasUnsignedReports && !reset;
+        boolean mustBeChecked = !isUnruly && isRenumbered && hasQueuedReports && !reset;
         mayBeFlagged |= isLogoutOfOldSequence
                 && copies().flatMap(List::stream)
                         .anyMatch(copy -> copy.latest().state() == SessionProgress.State.LOGGED_OUT
@@ -140,8 +146,9 @@ final class ModelCopy {
         }
         venue.beginLogon(nodes.get(node), reset);
         if ((waits || mustBeChecked) && venue.awaitLogon()) {
-            hasUnsignedReports = false;
+            hasQueuedReports = false;
             isRenumbered = false;
+run.onLoggedOn();
             loggedOnMs = time.nowMs();
             time.pass(Duration.ofSeconds(mustBeChecked ? 2 : 0));
         }
@@ -153,9 +160,10 @@ final class ModelCopy {
         }
         venue.logOut();
         if (venue.isLoggedOut()) {
-            hasUnsignedReports = false;
+            hasQueuedReports = false;
             isLogoutOfOldSequence = time.chance(0.6);
             if (isLogoutOfOldSequence) {
+hasResetWithinHours |= run.isAlwaysDue;
                 renumber();
             }
         }
@@ -190,9 +198,9 @@ final class ModelCopy {
         }
     }
 
-    /** It leaves a sign. As the manual says, none is left after a Logout, or while no report is saved to check the sequence by. */
+    /** Only once a report is saved, and while none is queued. */
     private void misbehave() {
-        if (hasUnsignedReports || !isKnown(bookmark -> bookmark.fingerprint() != 0)) {
+        if (hasQueuedReports || !isKnown(bookmark -> bookmark.fingerprint() != 0)) {
             return;
         }
         switch (time.random.nextInt(venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000 ? 3 : 1)) {

@@ -23,6 +23,9 @@ final class ModelVenue {
     private final Timeline time;
     private final Map<Integer, Kept> kept = new HashMap<>();
     private final boolean keepsReports;
+    /** Whether it has gap-filled, with no earlier report to show, a number that the shards may not have seen. */
+    boolean hasSkippedUnchecked;
+
     private int next = 1;
     private int askedAtLogon;
     private Duration clockLag = Duration.ZERO;
@@ -130,6 +133,11 @@ final class ModelVenue {
         }
     }
 
+    void sendBehindLogon(Report report) {
+        write(next, report.type(), report.body());
+        send(report, false);
+    }
+
     /** As an engine does that finds our Logon's number too high. */
     void askAtLogonFor(int first) {
         askedAtLogon = first;
@@ -168,7 +176,8 @@ final class ModelVenue {
                 while (number <= last && !kept.containsKey(number)) {
                     number++;
                 }
-                write(from, "4", "43=Y|123=Y|36=" + number + "|");
+                hasSkippedUnchecked |= kept.keySet().stream().noneMatch(report -> report < from);
+write(from, "4", "43=Y|123=Y|36=" + number + "|");
             }
         }
     }

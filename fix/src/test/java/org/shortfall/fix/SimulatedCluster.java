@@ -1,5 +1,7 @@
 package org.shortfall.fix;
 
+import org.shortfall.model.Version;
+import org.shortfall.model.GapDismissal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 
@@ -18,8 +20,12 @@ final class SimulatedCluster implements AutoCloseable {
     private ClusterConfig config = VenueRun.CLUSTER;
 
     SimulatedCluster(Timeline time) {
+        this(time, Version.CURRENT);
+    }
+
+    SimulatedCluster(Timeline time, Version version) {
         this.time = time;
-        shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
+        shards = List.of(new LedgerShard(1, time, version), new LedgerShard(2, time, version));
         shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));
         ACCOUNTS.forEach(account -> shardOf(account).save(new Account(account, Method.RULES, BigDecimal.ZERO)));
     }
@@ -44,6 +50,10 @@ final class SimulatedCluster implements AutoCloseable {
         SimulatedNode node = beginLogon(venue, name);
         assertThat(venue.awaitLogon()).isTrue();
         return node;
+    }
+
+    void dismiss(String gap) {
+        shards.forEach(shard -> shard.save(new GapDismissal(gap, "ann", "reconciled")));
     }
 
     LedgerShard shardOf(String account) {

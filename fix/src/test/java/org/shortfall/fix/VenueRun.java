@@ -39,15 +39,21 @@ final class VenueRun implements AutoCloseable {
         WELL_BEHAVED,
         UNRULY,
         /** Unruly also before any report is saved, and while it is away. */
-        RECKLESS
-    }
+        RECKLESS,
+/** Also loses its store at any time, and discards by a reset what it has queued after a Logout. */
+DISCARDING }
 
     final Timeline time;
     final SimulatedCluster cluster;
     private final boolean isUnruly;
 
     /** Whether the session is always due, so that even the reports that are made after a Logout must be flagged. */
-    private final boolean isAlwaysDue;
+    final boolean isAlwaysDue;
+
+    private boolean hasEverLoggedOn;
+
+    /** A report was made while every copy was logged out, and none has logged on since. */
+    private boolean hasQueuedEverywhere;
 
     private final VenueTrades trades;
     private final List<ModelCopy> copies = new ArrayList<>();
@@ -90,7 +96,8 @@ final class VenueRun implements AutoCloseable {
         copies.forEach(ModelCopy::logOnForGood);
         time.pass(PROMISED);
         check();
-        if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
+        if (!isUnruly) { reconcileWhatIsUnprovable(); }
+if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
             // A dead connection that was accepted late has a gap until its heartbeats are missed.
             if (ACCOUNTS.stream().anyMatch(account -> !falseFlags(account).isEmpty())) {
                 time.pass(Duration.ofMinutes(1));
@@ -104,6 +111,29 @@ final class VenueRun implements AutoCloseable {
                     assertThat(falseFlags(account)).as("flags of " + account).isEmpty());
         }
         return unflagged();
+    }
+
+    /** Two kinds of good conduct look just like a loss. An operator dismisses those gaps, and the figures must then be right. */
+    private void reconcileWhatIsUnprovable() {
+        boolean hasSkipped = copies.stream().anyMatch(copy -> copy.venue.hasSkippedUnchecked);
+        boolean hasReset = copies.stream().anyMatch(copy -> copy.hasResetWithinHours);
+        for (Reason flag : cluster.otherFlags(trades)) {
+            if ((hasSkipped && flag.detail().endsWith("has resent no report from before"))
+                    || ((hasReset || (hasSkipped && copies.size() > 1)) && flag.detail().contains("was away"))) {
+                cluster.dismiss(flag.input().substring("gap ".length()));
+            }
+        }
+        check();
+    }
+
+    void onLoggedOn() {
+        hasEverLoggedOn = true;
+        hasQueuedEverywhere = false;
+    }
+
+    /** False while a report waits that was made outside the declared hours, or before the source's first Logon. */
+    boolean isEveryReportDue() {
+        return !hasQueuedEverywhere || (isAlwaysDue && hasEverLoggedOn);
     }
 
     private long unflagged() {
@@ -139,6 +169,7 @@ final class VenueRun implements AutoCloseable {
 
     private void send(Report report) {
         sent.add(report);
+hasQueuedEverywhere |= copies.stream().allMatch(copy -> copy.venue.isLoggedOut());
         copies.forEach(copy -> copy.send(report));
     }
 
@@ -166,9 +197,7 @@ final class VenueRun implements AutoCloseable {
 
     void check() {
         time.trace("check");
-        boolean hasUnsignedReports =
-                copies.stream().anyMatch(copy -> copy.hasUnsignedReports) && !(isAlwaysDue && copies.size() == 1);
-        if (hasUnsignedReports) {
+        if (hasQueuedEverywhere && !isAlwaysDue) {
             return;
         }
         cluster.assertExactUnlessFlagged(trades);

@@ -1,5 +1,6 @@
 package org.shortfall.model;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -18,6 +19,7 @@ import java.util.List;
  * @param skippedBefore the connection had no saved report to check the sequence by, and no report was resent under any number
  *     before this one; otherwise zero
  * @param firstSentNs when the report under that number was first sent, by the counterparty's clock, or zero if that is not known
+ * @param origin null if the sequence has been unbroken since before version 7
  */
 public record SessionBookmark(
         int firstMissing,
@@ -30,7 +32,16 @@ public record SessionBookmark(
         int unprovenSkip,
         int trade,
         int skippedBefore,
-        long firstSentNs) {
+        long firstSentNs,
+        @Added(since = Version.V7, dispensable = true) @Nullable Origin origin) {
+    /**
+     * Names an unbroken sequence. Every report that was made between two of its connections has come, or is among the missing.
+     *
+     * @param connection its first, which reset the numbers, or could not prove that it had not
+     * @param followsSkip the counterparty skipped unseen messages before that, so it may have traded even outside its hours
+     */
+    public record Origin(long connection, boolean followsSkip) {}
+
     public static final int MOST_DROPPED_RUNS = 32;
     public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
 
@@ -42,7 +53,7 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0);
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0, null);
     }
 
     public SessionBookmark {

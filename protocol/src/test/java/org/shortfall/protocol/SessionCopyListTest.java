@@ -29,7 +29,7 @@ class SessionCopyListTest {
                 1,
                 null,
                 7);
-        Query.SessionCopies query = new Query.SessionCopies("V", asks);
+        Query.SessionCopies query = new Query.SessionCopies("V", asks, false);
         SessionCopyList answer = SessionCopyList.answering(query, List.of(new SessionCopy(report, true, 0)));
         assertThat(Smile.decode(Smile.encode(query), Query.class)).isEqualTo(query);
         assertThat(new String(Smile.encode(query), ISO_8859_1).contains("withLogonTimes"))

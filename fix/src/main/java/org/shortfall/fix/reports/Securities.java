@@ -1,5 +1,8 @@
 package org.shortfall.fix.reports;
 
+import org.shortfall.model.naming.Conditions.Term;
+import org.shortfall.model.naming.Conditions;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -32,12 +35,18 @@ final class Securities {
     private static final Set<Kind> PRICED_PER_100 = Set.of(Kind.BOND, Kind.FUTURE);
     private static final Set<String> QUANTITY_TYPES = Set.of("", "0", "1");
 
+    /** With more, a fill that waits for a derivative which has no scale of its own is flagged whatever its underlying. */
+    private static final int MOST_SCALES_KEPT = 8;
+
     private final FixSession session;
     private final Directory directory;
     private final Contracts contracts;
 
     /** The {@link Claims} that the report makes of instruments that are not defined. */
     private final Map<String, Set<String>> unchecked = new HashMap<>();
+
+    /** The other checks that wait for those definitions. */
+    private final Map<String, Conditions> conditions = new HashMap<>();
 
     private Contracts.@Nullable Found found;
 
@@ -51,10 +60,24 @@ final class Securities {
         if (unchecked.isEmpty()) {
             return Map.of();
         }
-        return unchecked.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey,
-                        each -> Limits.name("what it states of " + each.getKey(), String.join(" ", each.getValue()))));
+        Map<String, String> claims = new HashMap<>();
+        unchecked.forEach((name, words) -> claims.put(name, conditions.getOrDefault(name, new Conditions()).after(String.join(" ", words))));
+        claims.values().removeIf(String::isEmpty);
+        return claims;
+    }
+
+    /** For an instrument that is not defined. Every check that needs the definition leaves what it would have compared here. */
+    Conditions conditionsOn(String name) {
+        unchecked.computeIfAbsent(name, _ -> new LinkedHashSet<>());
+        return conditions.computeIfAbsent(name, _ -> new Conditions());
+    }
+
+    /** For an instrument that is not defined. A kind that is claimed already needs no more words if it passes. */
+    void allow(String name, Predicate<Kind> test) {
+        Set<String> claimed = unchecked.getOrDefault(name, Set.of());
+        if (Description.ANY.stream().noneMatch(kind -> claimed.contains(Claims.of(kind)) && test.test(kind))) {
+            conditionsOn(name).allow(test);
+        }
     }
 
     private void claim(String name, String words) {
@@ -154,10 +177,10 @@ final class Securities {
         Stream<Description> said = symbols.stream().map(osi -> block.describe(tags, osi, osi));
         Instrument named = symbols.isEmpty() ? null : directory.find(name);
         boolean namesMore = symbols.isEmpty() || (named != null && named.kind().isOption());
-        List<String> names = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
+        List<Description> descriptions = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
                 .map(each -> withScaledStrike(each, tags.text(block.symbol())))
-                .map(each -> (session.hasMonthlyOptions() ? each.withMonthlyOptions() : each).identify(directory))
-                .toList();
+                .map(each -> session.hasMonthlyOptions() ? each.withMonthlyOptions() : each).toList();
+        List<String> names = descriptions.stream().map(each -> each.identify(directory)).toList();
         for (String other : names.subList(1, names.size())) {
             if (!unpadded(other).equals(unpadded(names.getFirst()))) {
                 throw new InvalidInputException("the report names both " + names.getFirst() + " and " + other);
@@ -172,11 +195,41 @@ final class Securities {
         }
         Set<Kind> stated = Symbols.isOsi(chosen) ? Description.OPTIONS : described.kinds();
         Set<Kind> kinds = defined == null ? stated : Set.of(defined.kind());
-        SecurityKinds.requirePlain(tags, block, chosen, kinds, tradeDate);
-        if (block.equals(InstrumentFields.LEG)) {
-            SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, chosen, kinds, tradeDate);
+        requirePlain(tags, block, chosen, kinds, tradeDate);
+        if (defined == null) {
+            allow(chosen, each -> stated.contains(each) && described(descriptions, each) && isPlain(tags, block, chosen, each, tradeDate));
+            descriptions.forEach(each -> awaitDefinition(chosen, each, tags.text(block.symbol())));
         }
         return new Contracts.Found(chosen, defined);
+    }
+
+    private static boolean described(List<Description> descriptions, Kind kind) {
+        return descriptions.stream().allMatch(each -> each.kinds().contains(kind));
+    }
+
+    /** A name that was made from the terms is a contract's own, and no longer a code for the root. */
+    private void awaitDefinition(String name, Description described, String symbol) {
+        String root = name.equals(described.name()) ? described.root() : name;
+        conditionsOn(name).add(new Description(name, root, described.kinds(), described.maturity(), described.strike()));
+        if (described.strike() != 0) {
+            conditionsOn(name).add(Term.STRIKE, Decimals.toBigDecimal(described.strike()).multiply(scale(name, symbol)));
+        }
+    }
+
+    private static void requirePlain(Tags tags, InstrumentFields block, String name, Set<Kind> kinds, LocalDate tradeDate) {
+        SecurityKinds.requirePlain(tags, block, name, kinds, tradeDate);
+        if (block.equals(InstrumentFields.LEG)) {
+            SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, name, kinds, tradeDate);
+        }
+    }
+
+    private static boolean isPlain(Tags tags, InstrumentFields block, String name, Kind kind, LocalDate tradeDate) {
+        try {
+            requirePlain(tags, block, name, Set.of(kind), tradeDate);
+            return true;
+        } catch (InvalidInputException _) {
+            return false;
+        }
     }
 
     /** A leg that states no kind, and names no contract, is of its summary's kind. Its name may be only the product's code. */
@@ -198,6 +251,9 @@ final class Securities {
         boolean isComparable =
                 !id.equals(name) && !Symbols.isOsi(id) && !id.chars().allMatch(Character::isDigit);
         Instrument byId = isComparable ? directory.find(id) : null;
+        if (isComparable && directory.find(name) == null) {
+            conditionsOn(name).add(Term.ID, id);
+        }
         if (byId == null || unpadded(name).equals(unpadded(id))) {
             return;
         }
@@ -208,6 +264,7 @@ final class Securities {
         if (!mayBeItsUnderlying) {
             throw new InvalidInputException("the report names both " + name + " and " + byId.instrument());
         }
+        
     }
 
     private String unpadded(String name) {
@@ -247,8 +304,15 @@ final class Securities {
         if (defined == null) {
             if (!type.equals("0") && isStated(tags, block.multiplier())) {
                 claim(name, Claims.inContractsOf(tags.number(block.multiplier())));
-            } else if (type.equals("1")) {
+                return;
+            }
+            if (type.equals("1")) {
                 claim(name, Claims.IN_CONTRACTS);
+            } else if (type.equals("0")) {
+                conditionsOn(name).add(Term.UNITS, size);
+            }
+            if (tags.has(block.multiplier())) {
+                conditionsOn(name).add(Term.SIZE, tags.number(block.multiplier()));
             }
             return;
         }
@@ -261,16 +325,12 @@ final class Securities {
             }
             return;
         }
-        BigDecimal multiplier = defined.exactMultiplier().toBigDecimal();
-        Stream<BigDecimal> sizes = Stream.concat(Stream.of(BigDecimal.ZERO), Claims.sizesOf(defined));
+        
         if (tags.has(block.multiplier())
-                && sizes.noneMatch(each -> each.compareTo(tags.number(block.multiplier())) == 0)) {
+                && !Conditions.isSizeOf(defined, tags.number(block.multiplier()))) {
             throw tags.invalid(block.multiplier(), "that of " + name + ", " + defined.exactMultiplier());
         }
-        // Some venues say units of every quantity, so only one that could be a count of units is in doubt.
-        if (type.equals("0")
-                && multiplier.compareTo(BigDecimal.ONE) > 0
-                && size.remainder(multiplier).signum() == 0) {
+        if (type.equals("0") && Conditions.mayCountUnits(defined, size)) {
             throw tags.invalid(Field.QTY_TYPE, "contracts, in which " + name + " is booked");
         }
     }
@@ -321,7 +381,8 @@ final class Securities {
 
     private BigDecimal percentOfPar(Tags tags, Field field, String name) {
         Instrument defined = directory.find(name);
-        if (defined != null && !PRICED_PER_100.contains(defined.kind())) {
+        if (defined == null && !name.isEmpty()) { allow(name, PRICED_PER_100::contains); }
+if (defined != null && !PRICED_PER_100.contains(defined.kind())) {
             throw new InvalidInputException(field + " is a percentage of par, but " + name + " is not a bond");
         }
         return tags.number(field);
@@ -338,6 +399,10 @@ final class Securities {
                 .filter(Objects::nonNull)
                 .findFirst();
         Instrument defined = own.isPresent() || name.isEmpty() ? null : directory.find(name);
+        if (defined == null && own.isEmpty() && !name.isEmpty()) {
+            List<String> scaled = scales.size() > MOST_SCALES_KEPT ? List.of("*") : scales.keySet().stream().sorted().toList();
+            scaled.forEach(other -> conditionsOn(name).add(Term.SCALED, other));
+        }
         String underlying = defined == null ? null : defined.underlying();
         if (underlying != null && (scales.containsKey(underlying) || scales.containsKey(Symbols.rootOf(underlying)))) {
             throw new InvalidInputException("price_scales has a scale for " + underlying + ", and none for " + name);

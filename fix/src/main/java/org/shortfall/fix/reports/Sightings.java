@@ -1,5 +1,6 @@
 package org.shortfall.fix.reports;
 
+import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,7 +25,10 @@ import org.shortfall.protocol.service.Query;
 
 /** Tells which reports came before: those that the cluster has, and those of this session that are on their way. */
 final class Sightings {
-    private final ShortfallClient client;
+    /** Even with the longest names, the question and its answer then fit in a message. */
+private static final int MOST_IN_QUERY = 2048;
+
+private final ShortfallClient client;
     private final Unsaved unsaved;
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
 
@@ -41,7 +45,7 @@ final class Sightings {
         return unsaved.find(id);
     }
 
-    /** Looks them all up in one call to each shard, for the rest of this batch. */
+    /** Looks them all up at once, for the rest of this batch. */
     void fetch(Collection<ExecutionId> ids) {
         // In this order, a report that is acknowledged meanwhile is found in one place or the other.
         for (ExecutionId id : ids) {
@@ -53,7 +57,7 @@ final class Sightings {
                 .collect(Collectors.groupingBy(id -> client.cluster().shardOf(id.account())))
                 .entrySet()
                 .stream()
-                .map(shard -> client.query(shard.getKey(), new Query.Reported(shard.getValue()), Consistency.CONFIRMED))
+                .flatMap(shard -> shard.getValue().stream().gather(Gatherers.windowFixed(MOST_IN_QUERY)).map(some -> client.query(shard.getKey(), new Query.Reported(some), Consistency.CONFIRMED)))
                 .toList();
         calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));

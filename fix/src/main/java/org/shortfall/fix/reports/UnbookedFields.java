@@ -1,5 +1,7 @@
 package org.shortfall.fix.reports;
 
+import org.shortfall.model.naming.Conditions.Term;
+import org.shortfall.model.naming.Conditions;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
@@ -47,8 +49,7 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
     /** The first version of a series, and the letters by which some venues give its exercise style. */
     private static final Set<String> STANDARD_SERIES = Set.of("", "0", "A", "E");
 
-    /** Sources differ over whether a maturity on a holiday moves to a business day. */
-    private static final int MOST_DAYS_APART = 5;
+    
 
     static boolean statesAnAmount(Tags report) {
         return OTHER_AMOUNTS.stream().anyMatch(report::states);
@@ -94,7 +95,8 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         boolean isLeg = block.equals(InstrumentFields.LEG);
         if (defined == null) {
             checkUndefined();
-        } else if (defined.kind() != Kind.FX) {
+awaitDefinition(block, isLeg);
+} else if (defined.kind() != Kind.FX) {
             checkSettlement(heading, defined.currency());
             if (isLeg) {
                 requireCurrency(tags, Field.LEG_SETTL_CURRENCY, defined.currency());
@@ -131,6 +133,24 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         checkSettlement(heading, currency);
     }
 
+    /** Leaves the checks below that need the definition to the shard. */
+    private void awaitDefinition(InstrumentFields block, boolean isLeg) {
+        Conditions conditions = securities.conditionsOn(name);
+        if (heading.report().states(Field.END_DATE)) {
+            securities.allow(name, Description.CONTRACTS::contains);
+        }
+        if (tags.states(block.date()) && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
+            tags.date(block.date()).ifPresent(date -> conditions.add(Term.MATURITY, date));
+        }
+        tags.every(isLeg ? Field.LEG_STRIKE_CURRENCY : Field.STRIKE_CURRENCY)
+                .forEach(stated -> conditions.add(Term.CURRENCY, Denomination.of(stated).currency()));
+        if (isLeg) {
+            tags.every(Field.LEG_SETTL_CURRENCY).forEach(stated -> conditions.add(Term.SETTLED, Denomination.of(stated).currency()));
+        } else {
+            tags.every(Field.UNDERLYING_SYMBOL).forEach(symbol -> conditions.add(Term.UNDERLYING, symbol));
+        }
+    }
+
     private void checkOutright(@Nullable Instrument defined) {
         if (defined != null) {
             // A futures exchange gives a contract's delivery period in this field too.
@@ -147,6 +167,9 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         if (tags.states(settles) && !isItsMonth && (isFoundByTerms(block) || isBond(defined))) {
             throw tags.invalid(settles, "the month by which " + name + " was found");
         }
+        if (tags.states(settles) && !isItsMonth && defined == null) {
+            securities.allow(name, kind -> kind != Kind.BOND);
+        }
     }
 
     private static boolean isBond(@Nullable Instrument defined) {
@@ -157,6 +180,9 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         for (Tags entry : tags.has(id) ? tags.from(id) : List.<Tags>of()) {
             Instrument other =
                     UNIQUE_ID_SOURCES.contains(entry.first(source)) ? securities.definition(entry.first(id)) : null;
+            if (defined == null && UNIQUE_ID_SOURCES.contains(entry.first(source))) {
+                securities.conditionsOn(name).add(Term.ID, entry.first(id));
+            }
             boolean mayBeItsUnderlying =
                     defined == null || (other != null && other.instrument().equals(defined.underlying()));
             if (other != null && !other.equals(defined) && !mayBeItsUnderlying) {
@@ -178,17 +204,8 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
                 && !name.equals(tags.first(block.description()));
     }
 
-    /** A name of another kind, such as a stock's for a future, may be only the product's code. */
     private void requireSameUnderlying(Instrument option) {
-        if (!tags.has(Field.UNDERLYING_SYMBOL) || option.underlying() == null) {
-            return;
-        }
-        Instrument own = securities.definition(option.underlying());
-        List<Instrument> stated = tags.every(Field.UNDERLYING_SYMBOL)
-                .flatMap(symbol -> Stream.ofNullable(securities.definition(symbol)))
-                .filter(other -> own != null && other.kind() == own.kind())
-                .toList();
-        if (!stated.isEmpty() && !stated.contains(own)) {
+        if (tags.has(Field.UNDERLYING_SYMBOL) && !Conditions.mayBeOn(option, tags.every(Field.UNDERLYING_SYMBOL), securities::definition)) {
             throw tags.invalid(Field.UNDERLYING_SYMBOL, "that of " + name + ", " + option.underlying());
         }
     }
@@ -196,9 +213,7 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
     /** An issuer's bonds may share a Symbol. */
     private void requireSameMaturity(Field field, Instrument bond) {
         LocalDate stated = tags.states(field) ? tags.date(field).orElse(null) : null;
-        if (stated != null
-                && bond.expiry() != null
-                && Math.abs(stated.until(bond.expiry(), ChronoUnit.DAYS)) > MOST_DAYS_APART) {
+        if (stated != null && !Conditions.maturesAbout(bond, stated)) {
             throw tags.invalid(field, "that of " + name + ", " + bond.expiry());
         }
     }

@@ -52,6 +52,11 @@ public record Awaited(
         return new Awaited(new Name(terms, instrument, Long.MAX_VALUE), null, null);
     }
 
+    /** A definition that meets the conditions which one of this account's doubts states. */
+    public static Awaited definedFor(String account, String instrument) {
+        return new Awaited(new Name(account, instrument, Long.MAX_VALUE - 1), null, null);
+    }
+
     /** The report has this name. */
     boolean isMetBy(Awaited report) {
         return (tradeDate == null || tradeDate.equals(report.tradeDate)) && (side == null || side == report.side);

@@ -29,6 +29,8 @@ public enum Wording {
     ABSENT_SESSION("the drop copy of source %s has not been logged on since %s, which is within its hours"),
     ABSENT_WITH_NO_HOURS(
             "the drop copy of source %s has not been logged on since %s, and may be trading: state its hours in cluster.toml"),
+    UNPROVED_ABSENCE(
+            "the drop copy of source %s was away, and has not gone on with its sequence, so its fills from %s on may be lost: reconcile its accounts"),
     UNCHECKED_ACROSS_UPGRADE(
             "the drop copy of source %s went on with a sequence from before the upgrade, which can't be checked: reconcile its accounts"),
     SOURCE_OF_TRADE("source %s"),

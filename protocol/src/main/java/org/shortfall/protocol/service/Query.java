@@ -1,5 +1,6 @@
 package org.shortfall.protocol.service;
 
+import org.shortfall.model.Version;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -161,10 +162,15 @@ public sealed interface Query<R> {
     }
 
     /** How far a drop copy has come. */
-    record SessionCopies(String session, @Added boolean withLogonTimes) implements Command<SessionCopyList> {
+    record SessionCopies(String session, @Added boolean withLogonTimes, @Added boolean withOrigins) implements Command<SessionCopyList> {
+        /** As a node of this version asks it. */
+        public SessionCopies(String session, Version reader) {
+            this(session, reader.has(Version.V6), reader.has(Version.V7));
+        }
+
         /** As release 0.5.0 asks it. That release can read neither the flag nor the times. */
         public SessionCopies(String session) {
-            this(session, false);
+            this(session, Version.V5);
         }
     }
 

@@ -1,5 +1,10 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import org.shortfall.model.naming.Conditions;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.model.Instrument;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -45,8 +50,10 @@ public record UncheckedTerms(Sections state) {
         boolean isNew = state.doubts.raise(
                 state.names.accounts().intern(stated.account()),
                 reason,
-                Awaited.definedAs(stated.terms(), stated.instrument()));
-        compare(stated.instrument());
+                state.versions.has(RuleChange.LATE_DEFINITIONS_MEET_EVERY_CHECK) && Conditions.areIn(stated.terms())
+                        ? Awaited.definedFor(stated.account(), stated.instrument())
+                        : Awaited.definedAs(stated.terms(), stated.instrument()));
+        compare(stated.account(), stated.instrument());
         return isNew ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 
@@ -71,7 +78,7 @@ public record UncheckedTerms(Sections state) {
     /** Follows the placing of an input that waited. */
     public void released(Input input) {
         if (input instanceof Trade || state.versions.has(RuleChange.CLAIMS_FOLLOW_THEIR_ROWS)) {
-            instrumentOf(input).ifPresent(this::compare);
+            instrumentOf(input).ifPresent(instrument -> compare(((Input.ForAccount) input).account(), instrument));
         }
     }
 
@@ -95,16 +102,16 @@ public record UncheckedTerms(Sections state) {
                 .map(UncheckedTerms::instrumentOf)
                 .anyMatch(instrument::equals);
         // Each FIX report has its own. The oldest of those alike stands for the rest, which an older row could not end.
-        Set<Awaited> kept = new HashSet<>();
+        Set<Phrase> kept = new HashSet<>();
         claims.stream()
                 .sorted(Comparator.comparingLong(AccountDoubts.Open::position))
-                .filter(claim -> !(othersWait && kept.add(claim.awaited())))
+                .filter(claim -> !(othersWait && kept.add(claim.stored().detail())))
                 .forEach(this::end);
     }
 
     private static boolean isClaimOf(@Nullable Awaited awaited, String instrument) {
         return awaited != null
-                && awaited.equals(Awaited.definedAs(awaited.name().source(), instrument));
+                && (awaited.equals(Awaited.definedAs(awaited.name().source(), instrument)) || awaited.equals(Awaited.definedFor(awaited.name().source(), instrument)));
     }
 
     private static Optional<String> instrumentOf(Input input) {
@@ -119,12 +126,20 @@ public record UncheckedTerms(Sections state) {
         state.doubts.end(doubt.account(), doubt.stored().cause(), doubt.stored().input());
     }
 
-    private void compare(String instrument) {
-        int id = state.names.instruments().id(instrument);
-        if (id != Names.UNKNOWN && state.instruments.isListed(id)) {
-            Claims.metBy(state.instruments.given(id))
-                    .flatMap(terms -> state.doubts.onAccounts.awaiting(Awaited.definedAs(terms, instrument)).stream())
-                    .forEach(this::end);
+    private void compare(String account, String instrument) {
+        Instrument defined = state.instruments.defined(instrument);
+        if (defined == null) {
+            return;
+        }
+        Claims.metBy(defined)
+                .flatMap(terms -> state.doubts.onAccounts.awaiting(Awaited.definedAs(terms, instrument)).stream())
+                .forEach(this::end);
+        Map<String, Boolean> areMet = new HashMap<>();
+        for (AccountDoubts.Open doubt : state.doubts.onAccounts.awaiting(Awaited.definedFor(account, instrument))) {
+            String words = doubt.stored().detail().arguments().getFirst().value();
+            if (areMet.computeIfAbsent(words, _ -> Conditions.areMet(words, instrument, state.instruments::defined))) {
+                end(doubt);
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 import static org.shortfall.ledger.backoffice.flags.Connection.NEVER;
 import static org.shortfall.ledger.backoffice.flags.Connection.UNDATED;
@@ -13,19 +15,23 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * Opens a gap when a FIX session is logged out within its hours. The gap ends if the session, or another copy, catches up within
- * the same period. After that only an operator ends it, because the next day's Logon says nothing about the day that was missed.
+ * Opens a gap for the hours of a FIX session that no {@link ProvedSpan} covers. It ends if one comes to cover them within the same
+ * period. If the session returns with a broken sequence instead, none ever can, and the absence is a loss.
  */
 final class Attendance {
     private final Gaps gaps;
     private Declaration declared;
     private SessionHours hours;
-    private long absentSinceNs = UNDATED;
+    /** Its hours before this time are accounted for. */
+private long absentSinceNs = UNDATED;
 
     /** An operator has accepted the absence until this time, or until the session next logs on. */
     private long excusedUntilNs = NEVER;
 
     private boolean isGapOpen;
+
+/** It was due, and no copy was there, at the latest epoch. */
+private boolean isMissed;
 
     Attendance(Declaration declared, Gaps gaps) {
         this.gaps = gaps;
@@ -43,19 +49,68 @@ final class Attendance {
         }
     }
 
+    /** @param session null if it has never had a connection */
+    void judge(long nowNs, @Nullable Session session, Coverage own, List<ProvedSpan> copies) {
+        boolean isLoggedOn = session != null && session.mayHaveSentAt(nowNs);
+        absentSinceNs = Math.min(isLoggedOn ? Math.max(absentSinceNs, excusedUntilNs) : absentSinceNs, nowNs);
+        ProvedSpan span = own.span();
+        long provedNs = absentSinceNs;
+        boolean isStoodInFor = false;
+        for (ProvedSpan copy : copies) {
+            if (!own.hasBegun() || !hasHoursBetween(provedNs, copy.sinceNs())) {
+                provedNs = Math.max(provedNs, copy.untilNs());
+                isStoodInFor |= copy.untilNs() > nowNs - LEASE_NS;
+            }
+        }
+        if (session != null && own.hasBegun()) {
+            boolean isBroken = !own.isSettled() && hasHoursBetween(provedNs, span.sinceNs());
+            if (isBroken && !isStoodInFor) {
+                session.loseAbsence(periodAfter(provedNs).startNs());
+                own.settle(nowNs);
+closeGap();
+            }
+            if (!isBroken || !isStoodInFor) {
+                provedNs = Math.max(provedNs, Math.max(span.sinceNs(), span.untilNs()));
+            }
+        }
+        noteAbsence(!isLoggedOn && !isStoodInFor, nowNs);
+        if (!staysOpen(nowNs, provedNs)) {
+            absentSinceNs = provedNs;
+            openIfOverdue(nowNs, isLoggedOn);
+        }
+    }
+
+    /** Another absence while the gap is open counts as a new opening, so that no earlier dismissal holds for it. */
+    private void noteAbsence(boolean isAway, long nowNs) {
+        boolean wasMissed = isMissed;
+        isMissed = isAway && (!isGapOpen || hours.periodFrom(nowNs + LEASE_NS).startNs() <= nowNs);
+        if (isGapOpen && isMissed && !wasMissed) {
+            gaps.noteOpened(gapName());
+        }
+    }
+
     /** @param caughtUpNs the latest time at which this session or another copy was logged on with nothing missing */
-    void judge(long nowNs, boolean isLoggedOn, long caughtUpNs) {
+    void judgeBeforeVersion7(long nowNs, boolean isLoggedOn, long caughtUpNs) {
         absentSinceNs = Math.min(absentSinceNs, nowNs);
+        if (!staysOpen(nowNs, caughtUpNs)) {
+            absentSinceNs = isLoggedOn ? nowNs : Math.max(absentSinceNs, caughtUpNs);
+            openIfOverdue(nowNs, isLoggedOn);
+        }
+    }
+
+    private boolean staysOpen(long nowNs, long caughtUpNs) {
         if (isGapOpen) {
             Period missed = missedPeriod();
             boolean hasReturned = caughtUpNs > missed.startNs() && nowNs < missed.endNs();
-            if (!hasReturned && nowNs - LEASE_NS >= missed.startNs()) {
-                return;
+            if (hasReturned || nowNs - LEASE_NS < missed.startNs()) {
+                closeGap();
             }
-            closeGap();
         }
+        return isGapOpen;
+    }
+
+    private void openIfOverdue(long nowNs, boolean isLoggedOn) {
         excusedUntilNs = isLoggedOn ? NEVER : excusedUntilNs;
-        absentSinceNs = isLoggedOn ? nowNs : Math.max(absentSinceNs, caughtUpNs);
         if (!isLoggedOn && nowNs - LEASE_NS >= missedPeriod().startNs()) {
             isGapOpen = true;
             gaps.open(
@@ -68,9 +123,27 @@ final class Attendance {
         }
     }
 
-    /** The first part of its hours that the absence covers. A Logout in the last seconds of a period misses nothing. */
+    /** Whether its hours say that the counterparty has not traded since then. Without a schedule it may at any time. */
+    boolean isClosedSince(long sinceNs, long nowNs) {
+        long opensNs = periodAfter(sinceNs).startNs();
+        return opensNs > nowNs && opensNs != Long.MAX_VALUE;
+    }
+
+    /** Clocks differ, so a Logon in the first seconds of a period misses nothing. */
+    private boolean hasHoursBetween(long fromNs, long toNs) {
+        if (toNs <= fromNs) {
+            return false;
+        }
+        long dueNs = periodAfter(fromNs).startNs();
+        return dueNs == fromNs || dueNs <= toNs - LEASE_NS;
+    }
+
     private Period missedPeriod() {
-        long fromNs = Math.max(absentSinceNs, excusedUntilNs);
+        return periodAfter(Math.max(absentSinceNs, excusedUntilNs));
+    }
+
+    /** The first part of its hours from this time on. A Logout in the last seconds of a period misses nothing. */
+    private Period periodAfter(long fromNs) {
         Period period = hours.periodFrom(fromNs == Long.MAX_VALUE ? fromNs : fromNs + LEASE_NS);
         return new Period(Math.max(period.startNs(), fromNs), period.endNs());
     }
@@ -104,16 +177,25 @@ final class Attendance {
     }
 
     /** When an epoch is needed to open the gap, if nothing else happens. */
-    long dueNs() {
+    long dueAfter(long nowNs) {
         if (absentSinceNs == UNDATED) {
             return 0;
         }
         long startNs = isGapOpen ? Long.MAX_VALUE : missedPeriod().startNs();
-        return startNs == Long.MAX_VALUE ? startNs : startNs + LEASE_NS;
+// If that time has passed, the session is logged on, and its own lease asks for the epoch.
+        return startNs == Long.MAX_VALUE || startNs + LEASE_NS <= nowNs ? Long.MAX_VALUE : startNs + LEASE_NS;
     }
 
     void writeTo(ByteWriter out) {
         out.i64(absentSinceNs).i64(excusedUntilNs).bool(isGapOpen);
+    }
+
+    void writeProofTo(ByteWriter out) {
+        out.bool(isMissed);
+    }
+
+    void restoreProof(ByteReader in) {
+        isMissed = in.bool();
     }
 
     void restore(ByteReader in) {

@@ -132,11 +132,11 @@ final class Connection {
         return latest.logonSentNs() > other.latest.logonSentNs() && other.aliveNs <= openedNs;
     }
 
-    /** Whether it came after the other, with a number that the other had reached. */
+    /** Whether it came after the other, with no number or one that the other had reached. */
     boolean mayHaveReset(Connection other) {
         int unused =
                 Math.max(other.latest.logonNumber() + 1, other.latest.bookmark().next());
-        return cameAfter(other) && latest.logonNumber() != 0 && latest.logonNumber() < unused;
+        return cameAfter(other) && latest.logonNumber() < unused;
     }
 
     boolean isOpen() {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import org.shortfall.model.RuleChange;
 import static java.util.stream.Collectors.groupingBy;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 
@@ -106,25 +107,49 @@ public final class DeclaredSessions implements Section {
     void judge(long nowNs, Function<String, @Nullable Session> sessions) {
         entries.forEach((name, entry) -> {
             Session session = sessions.apply(name);
-            long caughtUpNs = entry.coverage.untilNs();
-            for (List<Entry> copy : otherCopies.getOrDefault(name, List.of())) {
-                long untilNs =
-                        copy.stream().mapToLong(each -> each.coverage.untilNs()).reduce(Long.MAX_VALUE, Math::min);
-                caughtUpNs = Math.max(caughtUpNs, untilNs);
-                if (session != null) {
-                    standIn(copy, untilNs, session, entry.coverage, nowNs);
-                }
+            if (session != null && needsProof()) {
+                entry.coverage.extend(session, nowNs);
+            } else if (session != null) {
+                entry.coverage.update(session, nowNs);
             }
-            entry.attendance.judge(nowNs, session != null && session.mayHaveSentAt(nowNs), caughtUpNs);
         });
+        entries.forEach((name, entry) -> judge(entry, sessions.apply(name), nowNs));
     }
 
-    private static void standIn(List<Entry> copy, long untilNs, Session session, Coverage coverage, long nowNs) {
-        long sinceNs = copy.stream().mapToLong(each -> each.coverage.sinceNs()).reduce(Long.MIN_VALUE, Math::max);
-        coverage.cover(sinceNs, untilNs, session.savedUntilNs(nowNs));
-        if (copy.stream().allMatch(each -> each.coverage.isLoggedOut())) {
+    private void judge(Entry entry, @Nullable Session session, long nowNs) {
+        List<ProvedSpan> spans = new ArrayList<>();
+        for (List<Entry> copy : otherCopies.getOrDefault(entry.declared.session(), List.of())) {
+            spans.add(copy.stream().map(each -> each.coverage.span()).reduce(ProvedSpan::overlap).orElseThrow());
+            if (session != null) {
+                standIn(copy, spans.getLast(), session, entry, nowNs);
+            }
+        }
+        if (needsProof()) {
+            if (session != null) {
+                entry.coverage.judgeSkip(session, nowNs);
+            }
+            entry.attendance.judge(nowNs, session, entry.coverage, spans);
+        } else {
+            entry.attendance.judgeBeforeVersion7(
+                    nowNs,
+                    session != null && session.mayHaveSentAt(nowNs),
+                    spans.stream().mapToLong(ProvedSpan::untilNs).reduce(entry.coverage.span().untilNs(), Math::max));
+        }
+    }
+
+    private void standIn(List<Entry> copy, ProvedSpan span, Session session, Entry entry, long nowNs) {
+        Coverage coverage = entry.coverage;
+        long savedNs = Math.min(session.savedUntilNs(nowNs), needsProof() ? coverage.savedUntilNs() : Long.MAX_VALUE);
+        coverage.cover(span.sinceNs(), span.untilNs(), savedNs);
+        // Until its hours end, the counterparty may go on using a connection that it does not know to be dead.
+        if (copy.stream().allMatch(each -> each.coverage.isLoggedOut())
+                && (!needsProof() || entry.attendance.isClosedSince(coverage.coveredUntilNs(), nowNs))) {
             session.closeCovered(nowNs, coverage);
         }
+    }
+
+    private boolean needsProof() {
+        return gaps.state().versions.has(RuleChange.SESSIONS_PROVE_THEIR_HOURS);
     }
 
     /** An operator has dismissed the gap of a session that is now logged on nowhere, so its absence is no news. */
@@ -146,7 +171,7 @@ public final class DeclaredSessions implements Section {
         long dueNs = Long.MAX_VALUE;
         for (Entry entry : entries.values()) {
             long lapseNs = entry.coverage.coveredUntilNs() + LEASE_NS;
-            dueNs = Math.min(dueNs, Math.min(entry.attendance.dueNs(), lapseNs > nowNs ? lapseNs : Long.MAX_VALUE));
+            dueNs = Math.min(dueNs, Math.min(entry.attendance.dueAfter(nowNs), lapseNs > nowNs ? lapseNs : Long.MAX_VALUE));
         }
         return dueNs;
     }
@@ -161,6 +186,10 @@ public final class DeclaredSessions implements Section {
                 entry.attendance.writeTo(out);
                 entry.coverage.writeTo(out);
             }
+            for (Entry entry : needsProof() ? entries.values() : List.<Entry>of()) {
+                entry.attendance.writeProofTo(out);
+                entry.coverage.writeProofTo(out);
+            }
             items.add(out.toArray());
         }
         return Items.of(items, (item, out) -> out.bytes(item));
@@ -173,6 +202,10 @@ public final class DeclaredSessions implements Section {
         for (Entry entry : entries.values()) {
             entry.attendance.restore(in);
             entry.coverage.restore(in);
+        }
+        for (Entry entry : in.remaining() > 0 ? entries.values() : List.<Entry>of()) {
+            entry.attendance.restoreProof(in);
+            entry.coverage.restoreProof(in);
         }
         onRestored.run();
     }

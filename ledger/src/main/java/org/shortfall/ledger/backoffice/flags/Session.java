@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import org.shortfall.model.RuleChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -119,7 +120,8 @@ final class Session {
 
     /** A node sends its reports in order, so none can be late for a connection before its last of the same standing. */
     private void forgetOld() {
-        for (Connection abandoned : all(Connection::isAbandoned)) {
+        List<Connection> unanswered = all(Connection::isAbandoned);
+        for (Connection abandoned : keepsSignsOfResets() ? unanswered : unanswered.reversed()) {
             if (!isFirstSignOfReset(abandoned)) {
                 connections.remove(abandoned);
             }
@@ -138,12 +140,20 @@ final class Session {
 
     /** Such a connection owes nothing, but is still remembered, because the next Logon may have counted past the number that it used again. */
     private boolean isFirstSignOfReset(Connection ended) {
+        if (!keepsSignsOfResets()) {
+            return any(open -> open.isOpen()
+                    && all(each -> each.isAbandoned() && each.mayHaveReset(open)).equals(List.of(ended)));
+        }
         return any(open -> open.isOpen()
-                && first(each -> (each.isAbandoned() || each.standing == Standing.REPLACED) && each.mayHaveReset(open))
+                && first(each -> (each.isAbandoned() || each.standing == Standing.REPLACED) && each.latest.logonNumber() != 0 && each.mayHaveReset(open))
                         .equals(Optional.of(ended)));
     }
 
-    /** {@link #setGap} must follow, once the coverage by other copies is up to date. */
+    private boolean keepsSignsOfResets() {
+        return gaps.state().versions.has(RuleChange.SIGNS_OF_RESETS_ARE_KEPT);
+    }
+
+    /** {@link #setGap} must follow, once the coverage is up to date. */
     void judge(long nowNs, Coverage coverage) {
         for (Connection each : connections) {
             each.date(nowNs);
@@ -156,7 +166,8 @@ final class Session {
         for (Connection call : all(each -> !each.isConnectedAt(nowNs))) {
             overtakerOf(call).ifPresent(renumbered -> {
                 lose(List.of(call), renumbered);
-                coverage.interrupt();
+coverage.settle(nowNs);
+coverage.interrupt();
             });
         }
         if (!hasWholeConnection() && mayHaveSentAt(nowNs)) {
@@ -174,8 +185,7 @@ final class Session {
         all(each -> each.hasCaughtUp && each.vouchesAt(nowNs) && each.isConnectedAt(nowNs))
                 .forEach(copy -> coverOthers(copy, nowNs));
         forgetOld();
-        coverage.update(this, nowNs);
-    }
+        }
 
     /**
      * The connection that logged on within a call's last lease, and caught up without accounting for it. Only the end of that lease
@@ -195,10 +205,11 @@ final class Session {
             all(Connection::isWhole).forEach(each -> each.standing = Standing.UNPROVEN);
         } else if (coverage.coveredUntilNs() >= renumbered.openedNs) {
             all(Connection::isWhole).forEach(each -> each.close(Standing.CLOSED));
-        } else if (isCoveredAt(nowNs, coverage)) {
+        } else if (coverage.isCoveredAt(nowNs)) {
             return;
         } else {
             lose(all(Connection::isWhole), renumbered);
+coverage.settle(nowNs);
         }
         renumbered.standing = Standing.WHOLE;
         coverage.interrupt();
@@ -206,15 +217,13 @@ final class Session {
 
     /** Whether it began no new sequence, but is older than the connections that a stalled shard heard of first and took for the oldest. */
     private boolean isHeardOfLate(Connection one) {
-        return one.latest.logonSentNs() != 0
+        return keepsSignsOfResets() && one.latest.logonSentNs() != 0
                 && all(Connection::isWhole).stream()
                         .allMatch(each ->
                                 each.cameAfter(one) && one.latest.continues().containsAll(each.latest.continues()));
     }
 
-    private static boolean isCoveredAt(long nowNs, Coverage coverage) {
-        return coverage.coveredUntilNs() > nowNs - Connection.LEASE_NS;
-    }
+    
 
     /** Another copy has logged out. A connection that had ended by then, and that it stood in for, owes nothing more. */
     void closeCovered(long nowNs, Coverage coverage) {
@@ -239,11 +248,16 @@ final class Session {
         return any(each -> each.mayHaveSentAt(nowNs));
     }
 
+    /** The connections that lack nothing from before their Logons: the open ones, or else those that logged out. */
+    List<Connection> wholeOrLoggedOut() {
+        boolean isRunning = hasWholeConnection();
+        return all(each -> isRunning ? each.isWhole() : each.latest.state() == State.LOGGED_OUT);
+    }
+
     /** The latest time at which the counterparty is proved to have been logged on, with all that it had sent saved. */
     long caughtUpNs() {
         boolean isRunning = hasWholeConnection();
-        return connections.stream()
-                .filter(each -> isRunning ? each.isWhole() : each.latest.state() == State.LOGGED_OUT)
+        return wholeOrLoggedOut().stream()
                 .mapToLong(each -> isRunning ? each.aliveNs : each.heardNs)
                 .reduce(Connection.NEVER, Math::max);
     }
@@ -262,6 +276,12 @@ final class Session {
         lost.forEach(each -> each.close(Standing.CLOSED));
     }
 
+    /** The counterparty will not resend what it made while it was away. No later proof of a connection takes this loss back. */
+    void loseAbsence(long sinceNs) {
+        connections.forEach(each -> each.rivalOpenedNs = Connection.UNDATED);
+        gaps.open(source, Gaps.ofNewSequence(name), Phrase.of(Wording.UNPROVED_ABSENCE, source, Gaps.secondOf(sinceNs)));
+    }
+
     /** A first copy whose reports were only held up has proved to be alive beside the new sequence, so that is a second copy. */
     private void takeLossBack(Connection first) {
         gaps.close(Gaps.ofNewSequence(name));
@@ -271,11 +291,11 @@ final class Session {
 
     /**
      * A connection that was taken for a new sequence may account for the old one after all, once a stalled shard has given its node the
-     * report to check by. Only version 6 dates its Logons, and has this rule.
+     * report to check by. 
      */
     private void takeLossBackIfContinued(Connection renumbered) {
         List<Connection> lost = all(each -> each.rivalOpenedNs != Connection.UNDATED);
-        if (renumbered.latest.logonSentNs() != 0
+        if (keepsSignsOfResets() && renumbered.latest.logonSentNs() != 0
                 && !lost.isEmpty()
                 && lost.stream()
                         .allMatch(each -> each.rivalOpenedNs == renumbered.openedNs
@@ -297,7 +317,7 @@ final class Session {
 
     void setGap(long nowNs, Coverage coverage) {
         Connection lacking = first(Connection::lacksMessages).orElse(null);
-        if (isCoveredAt(nowNs, coverage)
+        if (coverage.isCoveredAt(nowNs)
                 || (lacking == null && (!mayHaveSentAt(nowNs) || any(each -> each.vouchesAt(nowNs))))) {
             closeGap();
         } else if (!isGapOpen) {

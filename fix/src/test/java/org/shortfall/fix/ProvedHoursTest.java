@@ -1,0 +1,240 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.VenueRun.ACCOUNTS;
+import static org.shortfall.fix.VenueRun.SECOND_COPY;
+import static org.shortfall.fix.VenueRun.SESSION;
+import static org.shortfall.model.SessionHours.ALWAYS;
+import static org.shortfall.model.SessionHours.NONE;
+
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Version;
+
+/** A time counts as received only if an unbroken sequence spans it. Simulated time starts at 15:00 UTC on a Tuesday. */
+class ProvedHoursTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+    private final Timeline time = new Timeline(1);
+    private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
+    private SimulatedCluster cluster = new SimulatedCluster(time);
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private ModelVenue declare(FixSession template, boolean resends, String hours) {
+        FixSession session = template.withDelivery(template.copy(), resends, hours, null, null);
+        cluster.declare(session);
+        return new ModelVenue(time, session, resends);
+    }
+
+    private SimulatedNode logOn(ModelVenue venue, String node) {
+        SimulatedNode started = cluster.logOn(venue, node);
+        time.pass(A_WHILE);
+        return started;
+    }
+
+    private void trade(ModelVenue... copies) {
+        ModelTrades.Report report = trades.next();
+        for (ModelVenue copy : copies) {
+            copy.send(report, false);
+        }
+        time.pass(Duration.ofMillis(300));
+    }
+
+    private void assertQuietAndExact() {
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
+    private ModelVenue queueAReportAfterALogout(boolean resends, String hours) {
+        ModelVenue venue = declare(SESSION, resends, hours);
+        logOn(venue, "a1");
+        trade(venue);
+        venue.logOut();
+        trade(venue);
+        return venue;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "10, true", "0, false", "10, false"})
+    void aResetAfterAnAbsenceWithinTheHoursIsALossUntilItIsDismissed(int secondsAway, boolean resends) {
+        ModelVenue venue = queueAReportAfterALogout(resends, ALWAYS);
+        time.pass(Duration.ofSeconds(secondsAway));
+        venue.renumber();
+        logOn(venue, "b1");
+        cluster.assertFlagged();
+        cluster.dismiss("reset-V");
+        time.pass(A_WHILE);
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+    }
+
+    @Test
+    void soIsANewSequenceThatReachesTheOldNumberAndResendsNothing() {
+        ModelVenue venue = queueAReportAfterALogout(false, ALWAYS);
+        int expected = venue.nextNumber() - 1;
+        venue.renumber();
+        while (venue.nextNumber() < expected) {
+            trade(venue);
+        }
+        logOn(venue, "b1");
+        cluster.assertFlagged();
+    }
+
+    @Test
+    @ExpectedToFail(value = "With no hours, it sends just what a venue sends that made no report meanwhile", withExceptions = AssertionError.class)
+    void soIsAResetThatDiscardsAReportOfASessionWithNoHours() {
+        ModelVenue venue = queueAReportAfterALogout(true, NONE);
+        venue.renumber();
+        logOn(venue, "b1");
+        cluster.assertFlagged();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A session's record begins at its first Logon", withExceptions = AssertionError.class)
+    void soIsOneThatDiscardsAReportFromBeforeTheSessionsFirstLogon() {
+        ModelVenue venue = declare(SESSION, true, ALWAYS);
+        trade(venue);
+        venue.renumber();
+        logOn(venue, "a1");
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void anAbsenceEndsByItselfIfTheSequenceGoesOn() {
+        ModelVenue venue = queueAReportAfterALogout(true, ALWAYS);
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+        logOn(venue, "b1");
+        assertQuietAndExact();
+    }
+
+    @Test
+    void aResetOutsideTheHoursIsQuiet() {
+        ModelVenue venue = declare(SESSION, true, "Mon-Fri 14:00-15:01,15:02-16:00 UTC");
+        logOn(venue, "a1");
+        trade(venue);
+        time.pass(Duration.ofMinutes(1));
+        venue.logOut();
+        venue.renumber();
+        logOn(venue, "b1");
+        time.pass(Duration.ofMinutes(1));
+        trade(venue);
+        time.pass(A_WHILE);
+        assertQuietAndExact();
+    }
+
+    @Test
+    void aCopyThatLogsOnJustAfterTheOtherFailedDoesNotStandIn() {
+        ModelVenue first = declare(SESSION, true, NONE);
+        ModelVenue second = declare(SECOND_COPY, true, NONE);
+        logOn(first, "a1");
+        first.cut(true);
+        trade(first);
+        logOn(second, "c1");
+        cluster.assertFlagged();
+        logOn(first, "b1");
+        assertQuietAndExact();
+    }
+
+    @Test
+    void norForMessagesThatWereQueuedBeforeItsLogon() {
+        ModelVenue second = declare(SECOND_COPY, true, NONE);
+        ModelVenue first = queueAReportAfterALogout(true, NONE);
+        time.pass(A_WHILE);
+        logOn(second, "c1");
+        first.ignoreResendRequests();
+        logOn(first, "b1");
+        cluster.assertFlagged();
+        first.renumber();
+        logOn(first, "b2");
+        cluster.assertFlagged();
+    }
+
+    @Test
+    void norAfterItsOwnLogout() {
+        ModelVenue first = declare(SESSION, true, NONE);
+        ModelVenue second = declare(SECOND_COPY, true, NONE);
+        SimulatedNode node = logOn(first, "a1");
+        logOn(second, "c1");
+        node.kill();
+        time.pass(Duration.ofMillis(1500));
+        second.logOut();
+        trade(first);
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+        first.renumber();
+        logOn(first, "b1");
+        cluster.assertFlagged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAbsenceThatIsGapFilledIsALossUnlessAnotherCopyRanThroughIt(boolean ranThrough) {
+        ModelVenue first = declare(SESSION, true, NONE);
+        ModelVenue second = declare(SECOND_COPY, false, NONE);
+        logOn(second, "c1");
+        if (ranThrough) {
+            logOn(first, "a1");
+        }
+        trade(first, second);
+        second.logOut();
+        trade(first, second);
+        if (!ranThrough) {
+            first.renumber();
+            logOn(first, "a1");
+        }
+        logOn(second, "b1");
+        if (ranThrough) {
+            assertQuietAndExact();
+        } else {
+            cluster.assertFlagged();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportBehindALogonThatIsNeverAnsweredIsBookedAndItsSequenceMustGoOn(boolean resets) {
+        ModelVenue venue = declare(SESSION, true, NONE);
+        cluster.shards.forEach(LedgerShard::goDown);
+        cluster.beginLogon(venue, "a1");
+        venue.sendBehindLogon(trades.next());
+        assertThat(venue.awaitLogon()).isFalse();
+        cluster.shards.forEach(LedgerShard::comeBack);
+        time.pass(A_WHILE);
+        ACCOUNTS.forEach(account -> assertThat(cluster.shardOf(account).figures(account)).isEqualTo(trades.figures(account)));
+        if (resets) {
+            venue.renumber();
+        }
+        logOn(venue, "b1");
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(!resets);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aSequenceFromVersion6IsJudgedLikeAnyOther(boolean isLoggedOnAtUpgrade, boolean resets) {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V6);
+        ModelVenue venue = queueAReportAfterALogout(true, ALWAYS);
+        if (isLoggedOnAtUpgrade) {
+            logOn(venue, "c1");
+        }
+        cluster.shards.forEach(LedgerShard::upgrade);
+        time.pass(A_WHILE);
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(isLoggedOnAtUpgrade);
+        venue.logOut();
+        if (resets) {
+            venue.renumber();
+        }
+        logOn(venue, "b1");
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(!resets);
+    }
+}
