@@ -111,7 +111,7 @@ Some 45,000 further seeds found six more losses with no flag, and a false flag. 
 | 2002347 | A second copy that logged out and on again was taken to cover its own earlier break | Its coverage never reaches back over a break |
 | 2108288 | Only an unanswered Logon showed the reset, and the shards forgot it | They keep it until the connection that it may have ended is heard again or settled |
 | 2205238 | The same, but the Logon was cut or refused before the shards heard of it | Every authenticated Logon is journaled, answered or not |
-| 2409756 | The connection whose Logon showed the reset was taken up, and so no longer listed | Still open. [A patch](prototypes/logon-of-a-reset.patch) keeps that Logon too. It caused no failure in 10,000 new seeds, but has not been run on the default ones |
+| 2409756 | The connection whose Logon showed the reset was taken up, and so no longer listed | [Fixed](bugs/reset-forgotten-once-taken-up.md) |
 | 2107634 | A GapFill over a Logon accounted for its connection only if the shards told of that late | It also does once the sequence, with a report in it, is judged to be the same |
 
 Seed 2008331 is another lost store, and 2301676, 2406216, 2409491, 2507558 and 2509252 are further resets after a Logout.

@@ -87,7 +87,10 @@ record EngineSession(Session session) {
         session.send(message);
     }
 
-    void logOut(String reason) {
+    /** The engine closes the connection once it has been given the answer. */
+void beginLogout() { session.generateLogout(); }
+
+void logOut(String reason) {
         Message message = ofType(MsgType.LOGOUT);
         message.setString(Text.FIELD, reason);
         session.send(message);

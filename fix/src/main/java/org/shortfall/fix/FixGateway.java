@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -225,8 +226,17 @@ public final class FixGateway implements AutoCloseable {
 
     /** Takes no more messages, and tells the cluster how each session has ended. So it comes before the node's own stop. */
     public void stopSessions() {
+        awaitBriefly(dropCopy -> dropCopy.receiver().logOut());
+        dropSessions();
+    }
+
+    private void dropSessions() {
         ticker.close();
-        CompletableFuture.allOf(dropCopies.stream().map(DropCopy::stop).toArray(CompletableFuture<?>[]::new))
+        awaitBriefly(DropCopy::stop);
+    }
+
+    private void awaitBriefly(Function<DropCopy, CompletableFuture<?>> step) {
+        CompletableFuture.allOf(dropCopies.stream().map(step).toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, LAST_WORD_MS, MILLISECONDS)
                 .join();
@@ -234,8 +244,7 @@ public final class FixGateway implements AutoCloseable {
 
     /** Drops the connections. What is unsaved has not been received, and is asked for after the next start. */
     @Override
-    public void close() {
-        stopSessions();
+    public void close() { dropSessions();
         dropCopies.forEach(DropCopy::close);
         Stream.of(fillSender, reportSender).filter(Objects::nonNull).forEach(ShardSender::close);
         loops.forEach(NetworkLoop::close);

@@ -38,6 +38,8 @@ final class ModelCopy {
     /** It has begun a new sequence after a Logout within its hours, and may have discarded reports for all that the cluster knows. */
     boolean hasResetWithinHours;
 
+boolean mayHaveDestroyedReports;
+
     /** Whether it has made reports since its Logout. */
     private boolean hasQueuedReports;
 
@@ -46,6 +48,7 @@ final class ModelCopy {
     ModelCopy(VenueRun run, Conduct conduct, FixSession session) {
         this.run = run;
         this.session = session;
+mayHaveDestroyedReports = !session.isKnownToResend();
         time = run.time;
         shards = run.cluster.shards;
         isUnruly = conduct != Conduct.WELL_BEHAVED;
@@ -93,6 +96,7 @@ isReckless = conduct == Conduct.RECKLESS || discards;
             time.pass(VenueRun.PROMISED);
             run.check();
         } else if (isReckless) {
+mayHaveDestroyedReports = true;
             misbehaveAtAnyTime();
         } else if (isUnruly) {
             misbehave();
@@ -203,7 +207,8 @@ hasResetWithinHours |= run.isAlwaysDue;
         if (hasQueuedReports || !isKnown(bookmark -> bookmark.fingerprint() != 0)) {
             return;
         }
-        switch (time.random.nextInt(venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000 ? 3 : 1)) {
+        mayHaveDestroyedReports = true;
+switch (time.random.nextInt(venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000 ? 3 : 1)) {
             case 0 -> {
                 venue.cut(time.chance(0.6));
                 renumber();

@@ -83,6 +83,10 @@ final class ModelVenue {
                 && isLoggedOn();
     }
 
+    void answerLogout() {
+        write(next++, "5", "");
+    }
+
     /** It asks again if it gets no answer, and gives up in the end. */
     void logOut() {
         for (int tries = 0; tries < 2 && isLoggedOn(); tries++) {

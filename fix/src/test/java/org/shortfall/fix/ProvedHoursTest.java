@@ -219,6 +219,25 @@ class ProvedHoursTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"Mon-Fri 09:00-10:00 UTC, true", "always, false", "none, false"})
+    void aNodeThatStopsLogsOutAndTheNextResetIsQuietOutsideTheHours(String hours, boolean isQuiet) {
+        ModelVenue venue = declare(SESSION, false, hours);
+        SimulatedNode node = logOn(venue, "a1");
+        var answered = node.dropCopy.receiver().logOut();
+        venue.send(trades.next(), false);
+        assertThat(time.passUntil(venue::isLoggedOut, A_WHILE)).isTrue();
+        venue.answerLogout();
+        assertThat(time.passUntil(answered::isDone, A_WHILE)).isTrue();
+        assertThat(time.passUntil(node.dropCopy.stop()::isDone, A_WHILE)).isTrue();
+        node.kill();
+        venue.renumber();
+        logOn(venue, "b1");
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(isQuiet);
+        cluster.dismiss("reset-V");
+        assertQuietAndExact();
+    }
+
+    @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void aSequenceFromVersion6IsJudgedLikeAnyOther(boolean isLoggedOnAtUpgrade, boolean resets) {
         cluster.close();

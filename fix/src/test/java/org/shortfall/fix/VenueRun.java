@@ -96,7 +96,7 @@ DISCARDING }
         copies.forEach(ModelCopy::logOnForGood);
         time.pass(PROMISED);
         check();
-        if (!isUnruly) { reconcileWhatIsUnprovable(); }
+        if (copies.stream().noneMatch(copy -> copy.mayHaveDestroyedReports)) { reconcileWhatIsUnprovable(); }
 if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
             // A dead connection that was accepted late has a gap until its heartbeats are missed.
             if (ACCOUNTS.stream().anyMatch(account -> !falseFlags(account).isEmpty())) {

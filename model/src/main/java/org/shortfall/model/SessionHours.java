@@ -132,6 +132,11 @@ public final class SessionHours {
         return !range.end.isAfter(range.start);
     }
 
+    /** Whether the counterparty is known not to trade then. One that keeps no schedule may at any time. */
+    public boolean isClosedAt(long timeNs) {
+        return !days.isEmpty() && periodFrom(timeNs).startNs() > timeNs;
+    }
+
     /** The period that contains this time, or else the next one. */
     public Period periodFrom(long timeNs) {
         if (isAlways) {

@@ -79,10 +79,13 @@ public record Description(
             return name;
         }
         Instrument named = directory.find(name);
+        if (named != null && named.kind().isOption() && kinds.equals(ANY)) {
+            return new OptionSearch(new Description(name, root, OPTIONS, maturity, 0), directory).name();
+        }
         // With no kind stated, a maturity is a future's unless the name is that of something else that has one.
         boolean matures = named == null
                 ? !Symbols.couldNameAFuture(name) || Symbols.rootOfFuture(name) != null
-                : named.kind() != Kind.BOND && !named.kind().isOption();
+                : named.kind() != Kind.BOND;
         if (kinds.equals(Set.of(Kind.FUTURE)) || (kinds.equals(ANY) && matures)) {
             return new FutureSearch(new Description(name, root, Set.of(Kind.FUTURE), maturity, 0), directory).name();
         }

@@ -123,10 +123,9 @@ closeGap();
         }
     }
 
-    /** Whether its hours say that the counterparty has not traded since then. Without a schedule it may at any time. */
+    /** Whether its hours say that the counterparty has not traded since then.  */
     boolean isClosedSince(long sinceNs, long nowNs) {
-        long opensNs = periodAfter(sinceNs).startNs();
-        return opensNs > nowNs && opensNs != Long.MAX_VALUE;
+        return hours.isClosedAt(nowNs) && periodAfter(sinceNs).startNs() > nowNs;
     }
 
     /** Clocks differ, so a Logon in the first seconds of a period misses nothing. */
