@@ -1,11 +1,11 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.SessionBookmark.Origin;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionBookmark.Origin;
 import org.shortfall.model.SessionCopy;
 
 /**
@@ -22,7 +22,8 @@ record Bookmark(
         Landmark landmark,
         boolean loggedOut,
         List<Integer> dropped,
-        boolean answersProbes, @Nullable Origin origin) {
+        boolean answersProbes,
+        @Nullable Origin origin) {
     static final Bookmark NEW = new Bookmark(1, 1, Landmark.NONE, true);
     static final Bookmark UNKNOWN = new Bookmark(1, 1, Landmark.NONE, false);
 
@@ -43,7 +44,8 @@ record Bookmark(
                 new Landmark(saved.landmark(), saved.fingerprint(), saved.trade()),
                 !copy.isOpen(),
                 copy.isOpen() ? saved.dropped() : List.of(),
-                saved.answersProbes(), saved.origin());
+                saved.answersProbes(),
+                saved.origin());
     }
 
     SessionBookmark toJournaled() {
@@ -56,7 +58,10 @@ record Bookmark(
                 answersProbes,
                 false,
                 0,
-                landmark.trade(), 0, 0, origin);
+                landmark.trade(),
+                0,
+                0,
+                origin);
     }
 
     /** The same, but not past this message. */

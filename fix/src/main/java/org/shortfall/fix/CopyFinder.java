@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.Version;
 import static java.util.Comparator.comparingLong;
 
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.SessionCopy;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Query;
 
 /** Asks every shard how far one session has come, at any node. */
@@ -107,7 +107,9 @@ final class CopyFinder {
                     if (!Booker.isInvalid(failure)) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    return reader == Version.V5 ? CompletableFuture.completedFuture(List.of()) : ask(shard, reader == Version.V7 ? Version.V6 : Version.V5);
+                    return reader == Version.V5
+                            ? CompletableFuture.completedFuture(List.of())
+                            : ask(shard, reader == Version.V7 ? Version.V6 : Version.V5);
                 });
     }
 

@@ -88,9 +88,11 @@ record EngineSession(Session session) {
     }
 
     /** The engine closes the connection once it has been given the answer. */
-void beginLogout() { session.generateLogout(); }
+    void beginLogout() {
+        session.generateLogout();
+    }
 
-void logOut(String reason) {
+    void logOut(String reason) {
         Message message = ofType(MsgType.LOGOUT);
         message.setString(Text.FIELD, reason);
         session.send(message);

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -244,7 +244,8 @@ public final class FixGateway implements AutoCloseable {
 
     /** Drops the connections. What is unsaved has not been received, and is asked for after the next start. */
     @Override
-    public void close() { dropSessions();
+    public void close() {
+        dropSessions();
         dropCopies.forEach(DropCopy::close);
         Stream.of(fillSender, reportSender).filter(Objects::nonNull).forEach(ShardSender::close);
         loops.forEach(NetworkLoop::close);

@@ -108,7 +108,7 @@ final class InboundSequence {
         boolean hasForgottenUs;
 
         boolean hasUncheckedSkip;
-boolean reportResent;
+        boolean reportResent;
         int firstResent = Integer.MAX_VALUE;
         int skipped;
         int firstSkipped;
@@ -141,7 +141,9 @@ boolean reportResent;
                 next,
                 isFirstReportNew && !isUndecided ? latest : landmark,
                 loggedOut,
-                dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS), false, null);
+                dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
+                false,
+                null);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
@@ -490,7 +492,7 @@ boolean reportResent;
             } else {
                 recovery.firstSkipped = recovery.skipped == 0 ? first : recovery.firstSkipped;
                 recovery.skipped += skipped;
- checkSkip(skipped, first, to);
+                checkSkip(skipped, first, to);
             }
         }
         conclude();
@@ -502,7 +504,8 @@ boolean reportResent;
         if (!followsReport && !recovery.hasUncheckedSkip && count > listener.logonsAmong(first, to)) {
             recovery.hasUncheckedSkip = true;
             listener.onUncheckedSkip(
-                    first, "it skipped %s, from %d, and has resent no report from before".formatted(messages(count), first));
+                    first,
+                    "it skipped %s, from %d, and has resent no report from before".formatted(messages(count), first));
         }
     }
 
@@ -556,14 +559,18 @@ boolean reportResent;
                     .formatted(messages(recovery.skipped), recovery.firstSkipped);
             if (isAfterDrop) {
                 decideOnUnproven(recovery.firstSkipped, cause);
-            } else if (!recovery.hasUncheckedSkip) { listener.onUncheckedSkip(recovery.firstSkipped, cause); }
+            } else if (!recovery.hasUncheckedSkip) {
+                listener.onUncheckedSkip(recovery.firstSkipped, cause);
+            }
         } else if (isAfterDrop) {
             decideOnUnproven(next, UNPROVEN_LOGON);
         } else if (recovery.hasForgottenUs) {
             listener.onLoss(
                     1,
                     "it expects our numbers to start again, as after a reset, and resent no report from before its Logon");
-        } else if (isUndecided) { listener.onUnprovenAbsence(); }
+        } else if (isUndecided) {
+            listener.onUnprovenAbsence();
+        }
         decideOnSame();
     }
 }

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.SessionBookmark.Origin;
 import static java.util.Comparator.comparingInt;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
+import org.shortfall.model.SessionBookmark.Origin;
 import org.shortfall.model.SessionProgress;
 
 /**
@@ -161,12 +161,18 @@ final class PriorConnections {
                 .orElse(Bookmark.NEW);
     }
 
-    /** That of a reset of which the journal has only the Logon, if this one may go on from it. */
-    Optional<Origin> originInOpening() {
+    /** That of the sequence which the Logon seems to go on with. The journal may have no more of it than its first Logon. */
+    @Nullable
+    Origin origin(long connection) {
+        Bookmark start = start();
+        if (start.next() > 1 && (basis == null || basis.connection != Earlier.FROM_FILE)) {
+            return start.origin();
+        }
         return earlier.stream()
                 .filter(each -> each.isOpening() && each.logonNumber == 1 && !isFollowedByUsedNumber(each))
                 .findFirst()
-                .map(each -> new Origin(each.connection, false));
+                .map(each -> new Origin(each.connection, false))
+                .orElse(new Origin(connection, false));
     }
 
     /** Whether it went on from a dropped connection's last report with no proof. Its own end does not settle what that one lost. */

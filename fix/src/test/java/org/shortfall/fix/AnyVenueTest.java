@@ -73,7 +73,8 @@ class AnyVenueTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void everyReportThatIsDiscardedWithinTheHoursIsFlagged(int copies) {
-        assertThat(unflaggedAccounts(Conduct.DISCARDING, ModelTrades::new, copies)).isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
+        assertThat(unflaggedAccounts(Conduct.DISCARDING, ModelTrades::new, copies))
+                .isGreaterThanOrEqualTo(SEEDS / 100 * 50L);
     }
 
     /** A store that was lost as a new sequence was resent; a reset before any report was saved, and a store that was lost during an absence. */

@@ -24,7 +24,20 @@ class EndedCallTest {
     private static FixSession dialling(ServerSocket venue, boolean resets, String... nodes) throws IOException {
         venue.setSoTimeout(60_000);
         return FixSession.of("called", "4.4", "CALLED")
-                .withDial(new FixDial("127.0.0.1", venue.getLocalPort(), List.of(nodes), null, null, 300, 1, resets, false, null, null, null, Map.of()));
+                .withDial(new FixDial(
+                        "127.0.0.1",
+                        venue.getLocalPort(),
+                        List.of(nodes),
+                        null,
+                        null,
+                        300,
+                        1,
+                        resets,
+                        false,
+                        null,
+                        null,
+                        null,
+                        Map.of()));
     }
 
     @Test

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.InboundSequence.Request;
 
 class InboundSequenceTest {
@@ -27,8 +26,8 @@ class InboundSequenceTest {
     private long reports;
     private boolean indistinct;
 
-/** The journal would have this Logon, whose number is 1. */
-private boolean hasLoggedOnFirst;
+    /** The journal would have this Logon, whose number is 1. */
+    private boolean hasLoggedOnFirst;
 
     private boolean resends = true;
     private InboundSequence sequence = startAt(Bookmark.NEW);
@@ -47,7 +46,8 @@ private boolean hasLoggedOnFirst;
             }
 
             @Override
-            public int logonsAmong(int first, int to) { return first == 1 && hasLoggedOnFirst ? 1 : 0;
+            public int logonsAmong(int first, int to) {
+                return first == 1 && hasLoggedOnFirst ? 1 : 0;
             }
 
             @Override
@@ -84,7 +84,7 @@ private boolean hasLoggedOnFirst;
     }
 
     private void logOn() {
-hasLoggedOnFirst |= day.isEmpty();
+        hasLoggedOnFirst |= day.isEmpty();
         // With nothing skipped and no report to show, a new day looks just like a venue that keeps no messages.
         indistinct |= day.size() + 1 == sequence.next() && day.stream().allMatch(message -> message == ADMIN);
         sequence.onLogon(make(false), false, false);
@@ -248,7 +248,6 @@ hasLoggedOnFirst |= day.isEmpty();
     }
 
     @Test
-    
     void aStoreThatIsLostBeforeASequencesFirstReportIsALoss() {
         logOn();
         make(true);

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.Rates;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
@@ -19,6 +18,7 @@ import org.shortfall.model.Account;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.Rates;
 
 /** Every report meets every definition, once before it and once after. Each report has an account of its own. */
 class LateDefinitionTest {
@@ -62,23 +62,27 @@ class LateDefinitionTest {
     static Stream<Arguments> definitions() {
         return Stream.of(
                         Instrument.stock(NAME, 5 * ONE),
-                        Instrument.option(NAME, Kind.CALL, 5 * ONE, "ELM", 50 * ONE).withExpiry(MARCH),
-                        Instrument.option(NAME, Kind.PUT, 5 * ONE, "OAK", 50 * ONE).withExpiry(MARCH),
+                        Instrument.option(NAME, Kind.CALL, 5 * ONE, "ELM", 50 * ONE)
+                                .withExpiry(MARCH),
+                        Instrument.option(NAME, Kind.PUT, 5 * ONE, "OAK", 50 * ONE)
+                                .withExpiry(MARCH),
                         Instrument.future(NAME, 5 * ONE, 1000, 5000 * ONE).withExpiry(MARCH),
                         new Instrument(
-                NAME,
-                Kind.BOND,
-                5 * ONE,
-                1,
-                null,
-                0,
-                null,
-                0,
-                Rates.DEFAULT,
-                Instrument.ALWAYS_LIQUID,
-                "USD",
-                "manual").withExpiry(MARCH))
-                .flatMap(defined -> Stream.of(false, true).map(isScaled -> Arguments.of(defined.withFeed("manual"), isScaled)));
+                                        NAME,
+                                        Kind.BOND,
+                                        5 * ONE,
+                                        1,
+                                        null,
+                                        0,
+                                        null,
+                                        0,
+                                        Rates.DEFAULT,
+                                        Instrument.ALWAYS_LIQUID,
+                                        "USD",
+                                        "manual")
+                                .withExpiry(MARCH))
+                .flatMap(defined ->
+                        Stream.of(false, true).map(isScaled -> Arguments.of(defined.withFeed("manual"), isScaled)));
     }
 
     @ParameterizedTest
@@ -92,7 +96,19 @@ class LateDefinitionTest {
     /** By report, the figures of the accounts that end with no flag. */
     private static Map<String, Map<String, Long>> unflagged(Instrument defined, boolean isScaled, boolean isLate) {
         Timeline time = new Timeline(1);
-        FixSession session = new FixSession("venue", "4.4", "V", null, null, 48, null, null, null, null, isScaled ? Map.of("OAK", BigDecimal.TEN) : null, null);
+        FixSession session = new FixSession(
+                "venue",
+                "4.4",
+                "V",
+                null,
+                null,
+                48,
+                null,
+                null,
+                null,
+                null,
+                isScaled ? Map.of("OAK", BigDecimal.TEN) : null,
+                null);
         try (SimulatedCluster cluster = new SimulatedCluster(time)) {
             cluster.declare(session);
             Runnable define = () -> cluster.shards.forEach(shard -> shard.save(defined));

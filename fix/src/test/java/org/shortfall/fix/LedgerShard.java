@@ -129,7 +129,7 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
 
     Applied save(Body body) {
         // A leader leaves out the fields that the version in effect does without.
-return apply(new Timed(time.nowNs(), body instanceof Records records ? records.asIn(ledger.version()) : body));
+        return apply(new Timed(time.nowNs(), body instanceof Records records ? records.asIn(ledger.version()) : body));
     }
 
     Applied apply(Body body) {

@@ -38,7 +38,7 @@ final class ModelCopy {
     /** It has begun a new sequence after a Logout within its hours, and may have discarded reports for all that the cluster knows. */
     boolean hasResetWithinHours;
 
-boolean mayHaveDestroyedReports;
+    boolean mayHaveDestroyedReports;
 
     /** Whether it has made reports since its Logout. */
     private boolean hasQueuedReports;
@@ -48,12 +48,12 @@ boolean mayHaveDestroyedReports;
     ModelCopy(VenueRun run, Conduct conduct, FixSession session) {
         this.run = run;
         this.session = session;
-mayHaveDestroyedReports = !session.isKnownToResend();
+        mayHaveDestroyedReports = !session.isKnownToResend();
         time = run.time;
         shards = run.cluster.shards;
         isUnruly = conduct != Conduct.WELL_BEHAVED;
         discards = conduct == Conduct.DISCARDING;
-isReckless = conduct == Conduct.RECKLESS || discards;
+        isReckless = conduct == Conduct.RECKLESS || discards;
         Stream.of("a1", "b2", "c1").forEach(name -> nodes.add(start(name, new SimulatedNode.Disk(session))));
         venue = new ModelVenue(time, session, session.isKnownToResend());
     }
@@ -96,7 +96,7 @@ isReckless = conduct == Conduct.RECKLESS || discards;
             time.pass(VenueRun.PROMISED);
             run.check();
         } else if (isReckless) {
-mayHaveDestroyedReports = true;
+            mayHaveDestroyedReports = true;
             misbehaveAtAnyTime();
         } else if (isUnruly) {
             misbehave();
@@ -152,7 +152,7 @@ mayHaveDestroyedReports = true;
         if ((waits || mustBeChecked) && venue.awaitLogon()) {
             hasQueuedReports = false;
             isRenumbered = false;
-run.onLoggedOn();
+            run.onLoggedOn();
             loggedOnMs = time.nowMs();
             time.pass(Duration.ofSeconds(mustBeChecked ? 2 : 0));
         }
@@ -167,7 +167,7 @@ run.onLoggedOn();
             hasQueuedReports = false;
             isLogoutOfOldSequence = time.chance(0.6);
             if (isLogoutOfOldSequence) {
-hasResetWithinHours |= run.isAlwaysDue;
+                hasResetWithinHours |= run.isAlwaysDue;
                 renumber();
             }
         }
@@ -208,7 +208,7 @@ hasResetWithinHours |= run.isAlwaysDue;
             return;
         }
         mayHaveDestroyedReports = true;
-switch (time.random.nextInt(venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000 ? 3 : 1)) {
+        switch (time.random.nextInt(venue.isLoggedOn() && time.nowMs() - loggedOnMs > 1000 ? 3 : 1)) {
             case 0 -> {
                 venue.cut(time.chance(0.6));
                 renumber();

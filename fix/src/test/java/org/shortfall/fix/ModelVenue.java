@@ -181,7 +181,7 @@ final class ModelVenue {
                     number++;
                 }
                 hasSkippedUnchecked |= kept.keySet().stream().noneMatch(report -> report < from);
-write(from, "4", "43=Y|123=Y|36=" + number + "|");
+                write(from, "4", "43=Y|123=Y|36=" + number + "|");
             }
         }
     }

@@ -90,7 +90,9 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(value = "With no hours, it sends just what a venue sends that made no report meanwhile", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "With no hours, it sends just what a venue sends that made no report meanwhile",
+            withExceptions = AssertionError.class)
     void soIsAResetThatDiscardsAReportOfASessionWithNoHours() {
         ModelVenue venue = queueAReportAfterALogout(true, NONE);
         venue.renumber();
@@ -210,7 +212,8 @@ class ProvedHoursTest {
         assertThat(venue.awaitLogon()).isFalse();
         cluster.shards.forEach(LedgerShard::comeBack);
         time.pass(A_WHILE);
-        ACCOUNTS.forEach(account -> assertThat(cluster.shardOf(account).figures(account)).isEqualTo(trades.figures(account)));
+        ACCOUNTS.forEach(
+                account -> assertThat(cluster.shardOf(account).figures(account)).isEqualTo(trades.figures(account)));
         if (resets) {
             venue.renumber();
         }

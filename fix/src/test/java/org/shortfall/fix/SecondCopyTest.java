@@ -96,8 +96,8 @@ class SecondCopyTest {
         SimulatedNode older = cluster.logOn(first, "a1");
         SimulatedNode newer = cluster.logOn(second, "c1");
         // The older must have been proved once since the newer came, or it may have lost a report from before that.
-time.pass(Duration.ofMillis(olderDies ? 1500 : 0));
-(olderDies ? older : newer).kill();
+        time.pass(Duration.ofMillis(olderDies ? 1500 : 0));
+        (olderDies ? older : newer).kill();
         trade(5);
         time.pass(A_WHILE);
         cluster.assertExactUnlessFlagged(trades);
@@ -117,12 +117,14 @@ time.pass(Duration.ofMillis(olderDies ? 1500 : 0));
     }
 
     @Test
-    void aCopyThatIsDeadWhenTheOtherLogsOutFlagsNobodyOvernight() { declare("second", true, "Mon-Fri 14:00-15:01 UTC");
+    void aCopyThatIsDeadWhenTheOtherLogsOutFlagsNobodyOvernight() {
+        declare("second", true, "Mon-Fri 14:00-15:01 UTC");
         mustBeQuiet = true;
         cluster.logOn(first, "a1");
         cluster.logOn(second, "c1").kill();
         trade(5);
-        time.pass(Duration.ofMinutes(1)); first.logOut();
+        time.pass(Duration.ofMinutes(1));
+        first.logOut();
         time.pass(Duration.ofMinutes(1));
         second.renumber();
         cluster.logOn(second, "b1");

@@ -1,7 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.Version;
-import org.shortfall.model.GapDismissal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 
@@ -10,8 +8,10 @@ import java.util.List;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Account;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Method;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Version;
 
 /** Two real ledgers on simulated time, with the model's instruments and accounts, and these FIX sessions declared. */
 final class SimulatedCluster implements AutoCloseable {

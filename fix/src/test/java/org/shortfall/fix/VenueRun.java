@@ -40,8 +40,9 @@ final class VenueRun implements AutoCloseable {
         UNRULY,
         /** Unruly also before any report is saved, and while it is away. */
         RECKLESS,
-/** Also loses its store at any time, and discards by a reset what it has queued after a Logout. */
-DISCARDING }
+        /** Also loses its store at any time, and discards by a reset what it has queued after a Logout. */
+        DISCARDING
+    }
 
     final Timeline time;
     final SimulatedCluster cluster;
@@ -96,8 +97,10 @@ DISCARDING }
         copies.forEach(ModelCopy::logOnForGood);
         time.pass(PROMISED);
         check();
-        if (copies.stream().noneMatch(copy -> copy.mayHaveDestroyedReports)) { reconcileWhatIsUnprovable(); }
-if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
+        if (copies.stream().noneMatch(copy -> copy.mayHaveDestroyedReports)) {
+            reconcileWhatIsUnprovable();
+        }
+        if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
             // A dead connection that was accepted late has a gap until its heartbeats are missed.
             if (ACCOUNTS.stream().anyMatch(account -> !falseFlags(account).isEmpty())) {
                 time.pass(Duration.ofMinutes(1));
@@ -119,7 +122,8 @@ if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
         boolean hasReset = copies.stream().anyMatch(copy -> copy.hasResetWithinHours);
         for (Reason flag : cluster.otherFlags(trades)) {
             if ((hasSkipped && flag.detail().endsWith("has resent no report from before"))
-                    || ((hasReset || (hasSkipped && copies.size() > 1)) && flag.detail().contains("was away"))) {
+                    || ((hasReset || (hasSkipped && copies.size() > 1))
+                            && flag.detail().contains("was away"))) {
                 cluster.dismiss(flag.input().substring("gap ".length()));
             }
         }
@@ -169,7 +173,7 @@ if (!isUnruly && copies.stream().noneMatch(copy -> copy.mayBeFlagged)) {
 
     private void send(Report report) {
         sent.add(report);
-hasQueuedEverywhere |= copies.stream().allMatch(copy -> copy.venue.isLoggedOut());
+        hasQueuedEverywhere |= copies.stream().allMatch(copy -> copy.venue.isLoggedOut());
         copies.forEach(copy -> copy.send(report));
     }
 

@@ -1,7 +1,7 @@
 package org.shortfall.model;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one sequence of a drop copy is saved, so that any node can go on from there. Only release 0.5.0 set
@@ -33,7 +33,9 @@ public record SessionBookmark(
         int trade,
         int skippedBefore,
         long firstSentNs,
-        @Added(since = Version.V7, dispensable = true) @Nullable Origin origin) {
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        Origin origin) {
     /**
      * Names an unbroken sequence. Every report that was made between two of its connections has come, or is among the missing.
      *

@@ -1,8 +1,5 @@
 package org.shortfall.fix.reports;
 
-import org.shortfall.model.naming.Conditions.Term;
-import org.shortfall.model.naming.Conditions;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -14,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
@@ -24,6 +21,8 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.naming.Claims;
+import org.shortfall.model.naming.Conditions;
+import org.shortfall.model.naming.Conditions.Term;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
@@ -61,7 +60,8 @@ final class Securities {
             return Map.of();
         }
         Map<String, String> claims = new HashMap<>();
-        unchecked.forEach((name, words) -> claims.put(name, conditions.getOrDefault(name, new Conditions()).after(String.join(" ", words))));
+        unchecked.forEach((name, words) ->
+                claims.put(name, conditions.getOrDefault(name, new Conditions()).after(String.join(" ", words))));
         claims.values().removeIf(String::isEmpty);
         return claims;
     }
@@ -179,8 +179,10 @@ final class Securities {
         boolean namesMore = symbols.isEmpty() || (named != null && named.kind().isOption());
         List<Description> descriptions = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
                 .map(each -> withScaledStrike(each, tags.text(block.symbol())))
-                .map(each -> session.hasMonthlyOptions() ? each.withMonthlyOptions() : each).toList();
-        List<String> names = descriptions.stream().map(each -> each.identify(directory)).toList();
+                .map(each -> session.hasMonthlyOptions() ? each.withMonthlyOptions() : each)
+                .toList();
+        List<String> names =
+                descriptions.stream().map(each -> each.identify(directory)).toList();
         for (String other : names.subList(1, names.size())) {
             if (!unpadded(other).equals(unpadded(names.getFirst()))) {
                 throw new InvalidInputException("the report names both " + names.getFirst() + " and " + other);
@@ -197,7 +199,11 @@ final class Securities {
         Set<Kind> kinds = defined == null ? stated : Set.of(defined.kind());
         requirePlain(tags, block, chosen, kinds, tradeDate);
         if (defined == null) {
-            allow(chosen, each -> stated.contains(each) && described(descriptions, each) && isPlain(tags, block, chosen, each, tradeDate));
+            allow(
+                    chosen,
+                    each -> stated.contains(each)
+                            && described(descriptions, each)
+                            && isPlain(tags, block, chosen, each, tradeDate));
             descriptions.forEach(each -> awaitDefinition(chosen, each, tags.text(block.symbol())));
         }
         return new Contracts.Found(chosen, defined);
@@ -210,13 +216,16 @@ final class Securities {
     /** A name that was made from the terms is a contract's own, and no longer a code for the root. */
     private void awaitDefinition(String name, Description described, String symbol) {
         String root = name.equals(described.name()) ? described.root() : name;
-        conditionsOn(name).add(new Description(name, root, described.kinds(), described.maturity(), described.strike()));
+        conditionsOn(name)
+                .add(new Description(name, root, described.kinds(), described.maturity(), described.strike()));
         if (described.strike() != 0) {
-            conditionsOn(name).add(Term.STRIKE, Decimals.toBigDecimal(described.strike()).multiply(scale(name, symbol)));
+            conditionsOn(name)
+                    .add(Term.STRIKE, Decimals.toBigDecimal(described.strike()).multiply(scale(name, symbol)));
         }
     }
 
-    private static void requirePlain(Tags tags, InstrumentFields block, String name, Set<Kind> kinds, LocalDate tradeDate) {
+    private static void requirePlain(
+            Tags tags, InstrumentFields block, String name, Set<Kind> kinds, LocalDate tradeDate) {
         SecurityKinds.requirePlain(tags, block, name, kinds, tradeDate);
         if (block.equals(InstrumentFields.LEG)) {
             SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, name, kinds, tradeDate);
@@ -264,7 +273,6 @@ final class Securities {
         if (!mayBeItsUnderlying) {
             throw new InvalidInputException("the report names both " + name + " and " + byId.instrument());
         }
-        
     }
 
     private String unpadded(String name) {
@@ -325,9 +333,8 @@ final class Securities {
             }
             return;
         }
-        
-        if (tags.has(block.multiplier())
-                && !Conditions.isSizeOf(defined, tags.number(block.multiplier()))) {
+
+        if (tags.has(block.multiplier()) && !Conditions.isSizeOf(defined, tags.number(block.multiplier()))) {
             throw tags.invalid(block.multiplier(), "that of " + name + ", " + defined.exactMultiplier());
         }
         if (type.equals("0") && Conditions.mayCountUnits(defined, size)) {
@@ -381,8 +388,10 @@ final class Securities {
 
     private BigDecimal percentOfPar(Tags tags, Field field, String name) {
         Instrument defined = directory.find(name);
-        if (defined == null && !name.isEmpty()) { allow(name, PRICED_PER_100::contains); }
-if (defined != null && !PRICED_PER_100.contains(defined.kind())) {
+        if (defined == null && !name.isEmpty()) {
+            allow(name, PRICED_PER_100::contains);
+        }
+        if (defined != null && !PRICED_PER_100.contains(defined.kind())) {
             throw new InvalidInputException(field + " is a percentage of par, but " + name + " is not a bond");
         }
         return tags.number(field);
@@ -400,7 +409,9 @@ if (defined != null && !PRICED_PER_100.contains(defined.kind())) {
                 .findFirst();
         Instrument defined = own.isPresent() || name.isEmpty() ? null : directory.find(name);
         if (defined == null && own.isEmpty() && !name.isEmpty()) {
-            List<String> scaled = scales.size() > MOST_SCALES_KEPT ? List.of("*") : scales.keySet().stream().sorted().toList();
+            List<String> scaled = scales.size() > MOST_SCALES_KEPT
+                    ? List.of("*")
+                    : scales.keySet().stream().sorted().toList();
             scaled.forEach(other -> conditionsOn(name).add(Term.SCALED, other));
         }
         String underlying = defined == null ? null : defined.underlying();

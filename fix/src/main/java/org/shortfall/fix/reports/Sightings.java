@@ -1,6 +1,5 @@
 package org.shortfall.fix.reports;
 
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Amendment;
@@ -26,9 +26,9 @@ import org.shortfall.protocol.service.Query;
 /** Tells which reports came before: those that the cluster has, and those of this session that are on their way. */
 final class Sightings {
     /** Even with the longest names, the question and its answer then fit in a message. */
-private static final int MOST_IN_QUERY = 2048;
+    private static final int MOST_IN_QUERY = 2048;
 
-private final ShortfallClient client;
+    private final ShortfallClient client;
     private final Unsaved unsaved;
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
 
@@ -57,7 +57,9 @@ private final ShortfallClient client;
                 .collect(Collectors.groupingBy(id -> client.cluster().shardOf(id.account())))
                 .entrySet()
                 .stream()
-                .flatMap(shard -> shard.getValue().stream().gather(Gatherers.windowFixed(MOST_IN_QUERY)).map(some -> client.query(shard.getKey(), new Query.Reported(some), Consistency.CONFIRMED)))
+                .flatMap(shard -> shard.getValue().stream()
+                        .gather(Gatherers.windowFixed(MOST_IN_QUERY))
+                        .map(some -> client.query(shard.getKey(), new Query.Reported(some), Consistency.CONFIRMED)))
                 .toList();
         calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));

@@ -1,17 +1,15 @@
 package org.shortfall.fix.reports;
 
-import org.shortfall.model.naming.Conditions.Term;
-import org.shortfall.model.naming.Conditions;
 import java.math.BigDecimal;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.naming.Conditions;
+import org.shortfall.model.naming.Conditions.Term;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 
@@ -48,8 +46,6 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
 
     /** The first version of a series, and the letters by which some venues give its exercise style. */
     private static final Set<String> STANDARD_SERIES = Set.of("", "0", "A", "E");
-
-    
 
     static boolean statesAnAmount(Tags report) {
         return OTHER_AMOUNTS.stream().anyMatch(report::states);
@@ -95,8 +91,8 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         boolean isLeg = block.equals(InstrumentFields.LEG);
         if (defined == null) {
             checkUndefined();
-awaitDefinition(block, isLeg);
-} else if (defined.kind() != Kind.FX) {
+            awaitDefinition(block, isLeg);
+        } else if (defined.kind() != Kind.FX) {
             checkSettlement(heading, defined.currency());
             if (isLeg) {
                 requireCurrency(tags, Field.LEG_SETTL_CURRENCY, defined.currency());
@@ -139,13 +135,17 @@ awaitDefinition(block, isLeg);
         if (heading.report().states(Field.END_DATE)) {
             securities.allow(name, Description.CONTRACTS::contains);
         }
-        if (tags.states(block.date()) && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
+        if (tags.states(block.date())
+                && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
             tags.date(block.date()).ifPresent(date -> conditions.add(Term.MATURITY, date));
         }
         tags.every(isLeg ? Field.LEG_STRIKE_CURRENCY : Field.STRIKE_CURRENCY)
-                .forEach(stated -> conditions.add(Term.CURRENCY, Denomination.of(stated).currency()));
+                .forEach(stated ->
+                        conditions.add(Term.CURRENCY, Denomination.of(stated).currency()));
         if (isLeg) {
-            tags.every(Field.LEG_SETTL_CURRENCY).forEach(stated -> conditions.add(Term.SETTLED, Denomination.of(stated).currency()));
+            tags.every(Field.LEG_SETTL_CURRENCY)
+                    .forEach(stated ->
+                            conditions.add(Term.SETTLED, Denomination.of(stated).currency()));
         } else {
             tags.every(Field.UNDERLYING_SYMBOL).forEach(symbol -> conditions.add(Term.UNDERLYING, symbol));
         }
@@ -205,7 +205,8 @@ awaitDefinition(block, isLeg);
     }
 
     private void requireSameUnderlying(Instrument option) {
-        if (tags.has(Field.UNDERLYING_SYMBOL) && !Conditions.mayBeOn(option, tags.every(Field.UNDERLYING_SYMBOL), securities::definition)) {
+        if (tags.has(Field.UNDERLYING_SYMBOL)
+                && !Conditions.mayBeOn(option, tags.every(Field.UNDERLYING_SYMBOL), securities::definition)) {
             throw tags.invalid(Field.UNDERLYING_SYMBOL, "that of " + name + ", " + option.underlying());
         }
     }

@@ -9,17 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Side;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Side;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Query;
-import org.shortfall.cluster.ClusterConfig;
-import org.shortfall.provision.Topologies;
-import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.SightingList;
+import org.shortfall.provision.Topologies;
 
 class SightingsTest {
     @Test

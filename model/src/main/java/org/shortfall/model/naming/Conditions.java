@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 
@@ -55,8 +54,8 @@ public final class Conditions {
         /** Of its strike, if it is an option. */
         CURRENCY,
         /** The currency in which a leg is settled. */
-SETTLED,
-/** Other names of it or of its underlying. */
+        SETTLED,
+        /** Other names of it or of its underlying. */
         ID,
         /** If it is an option. */
         UNDERLYING,
@@ -67,7 +66,8 @@ SETTLED,
     private final Map<Term, Set<String>> stated = new EnumMap<>(Term.class);
 
     public void add(Term term, Object value) {
-        String text = value instanceof BigDecimal number ? number.stripTrailingZeros().toPlainString() : value.toString();
+        String text =
+                value instanceof BigDecimal number ? number.stripTrailingZeros().toPlainString() : value.toString();
         stated.computeIfAbsent(term, _ -> new LinkedHashSet<>()).add(text);
     }
 
@@ -99,10 +99,13 @@ SETTLED,
     /** The words to journal. If they are too many, they are replaced by some that no definition meets. */
     public String after(String claims) {
         String words = stated.entrySet().stream()
-                .map(each -> SEPARATOR + each.getKey().name().toLowerCase(Locale.ROOT) + " " + String.join("|", each.getValue()))
+                .map(each -> SEPARATOR + each.getKey().name().toLowerCase(Locale.ROOT) + " "
+                        + String.join("|", each.getValue()))
                 .collect(joining("", claims, ""));
         words = claims.isEmpty() && !words.isEmpty() ? "any" + words : words;
-        return words.length() <= Limits.MAX_NAME_LENGTH ? words : "more terms than can be kept: compare them, and dismiss this";
+        return words.length() <= Limits.MAX_NAME_LENGTH
+                ? words
+                : "more terms than can be kept: compare them, and dismiss this";
     }
 
     public static boolean areIn(String words) {
@@ -138,29 +141,43 @@ SETTLED,
     }
 
     private boolean describes(String name, Instrument defined) {
-        YearMonth month = first(Term.MONTH).or(() -> first(Term.MONTHLY)).map(YearMonth::parse).orElse(null);
+        YearMonth month = first(Term.MONTH)
+                .or(() -> first(Term.MONTHLY))
+                .map(YearMonth::parse)
+                .orElse(null);
         LocalDate expiry = first(Term.EXPIRY).map(LocalDate::parse).orElse(null);
-        Maturity maturity = month == null && expiry == null ? null : new Maturity(month, expiry, stated.containsKey(Term.MONTHLY));
-        boolean hasStrike = numbers(Term.STRIKE).anyMatch(strike -> strike.compareTo(Decimals.toBigDecimal(defined.strike())) == 0);
+        Maturity maturity =
+                month == null && expiry == null ? null : new Maturity(month, expiry, stated.containsKey(Term.MONTHLY));
+        boolean hasStrike =
+                numbers(Term.STRIKE).anyMatch(strike -> strike.compareTo(Decimals.toBigDecimal(defined.strike())) == 0);
         if (!kinds().contains(defined.kind()) || hasStrike != stated.containsKey(Term.STRIKE)) {
             return false;
         }
-        Directory alone = Directory.of(List.of(defined), name.equals(defined.instrument()) ? Map.of() : Map.of(name, defined.instrument()));
-        Description described = new Description(name, first(Term.ROOT).orElse(name), Set.of(defined.kind()), maturity, hasStrike ? defined.strike() : 0);
+        Directory alone = Directory.of(
+                List.of(defined), name.equals(defined.instrument()) ? Map.of() : Map.of(name, defined.instrument()));
+        Description described = new Description(
+                name,
+                first(Term.ROOT).orElse(name),
+                Set.of(defined.kind()),
+                maturity,
+                hasStrike ? defined.strike() : 0);
         boolean mayMature = Description.CONTRACTS.contains(defined.kind()) || defined.kind() == Kind.BOND;
         return (maturity == null || mayMature) && alone.find(described.identify(alone)) != null;
     }
 
     private boolean fitsTerms(Instrument defined) {
-        if (defined.kind() != Kind.FX && !all(Term.SETTLED).allMatch(Denomination.of(defined).currency()::equals)) {
+        if (defined.kind() != Kind.FX
+                && !all(Term.SETTLED).allMatch(Denomination.of(defined).currency()::equals)) {
             return false;
         }
         if (!Description.CONTRACTS.contains(defined.kind())) {
-            return defined.kind() != Kind.BOND || all(Term.MATURITY).allMatch(date -> maturesAbout(defined, LocalDate.parse(date)));
+            return defined.kind() != Kind.BOND
+                    || all(Term.MATURITY).allMatch(date -> maturesAbout(defined, LocalDate.parse(date)));
         }
         return numbers(Term.SIZE).allMatch(size -> isSizeOf(defined, size))
                 && numbers(Term.UNITS).noneMatch(quantity -> mayCountUnits(defined, quantity))
-                && (!defined.kind().isOption() || all(Term.CURRENCY).allMatch(Denomination.of(defined).currency()::equals));
+                && (!defined.kind().isOption()
+                        || all(Term.CURRENCY).allMatch(Denomination.of(defined).currency()::equals));
     }
 
     private boolean fitsOthers(Instrument defined, Function<String, @Nullable Instrument> definitions) {
@@ -168,7 +185,10 @@ SETTLED,
         Instrument underlying = on == null ? null : definitions.apply(on);
         return defined(all(Term.ID), definitions).allMatch(other -> other.equals(defined) || other.equals(underlying))
                 && mayBeOn(defined, all(Term.UNDERLYING), definitions)
-                && (on == null || all(Term.SCALED).noneMatch(scaled -> scaled.equals("*") || scaled.equals(on) || scaled.equals(Symbols.rootOf(on))));
+                && (on == null
+                        || all(Term.SCALED)
+                                .noneMatch(scaled ->
+                                        scaled.equals("*") || scaled.equals(on) || scaled.equals(Symbols.rootOf(on))));
     }
 
     public static boolean maturesAbout(Instrument bond, LocalDate stated) {
@@ -183,23 +203,30 @@ SETTLED,
     /** Some venues say units of every quantity, so only one that could be a count of units is in doubt. */
     public static boolean mayCountUnits(Instrument contract, BigDecimal quantity) {
         BigDecimal multiplier = contract.exactMultiplier().toBigDecimal();
-        return multiplier.compareTo(BigDecimal.ONE) > 0 && quantity.remainder(multiplier).signum() == 0;
+        return multiplier.compareTo(BigDecimal.ONE) > 0
+                && quantity.remainder(multiplier).signum() == 0;
     }
 
     /** False for an option on none of these. A name of another kind, such as a stock's for a future, may be only the product's code. */
-    public static boolean mayBeOn(Instrument option, Stream<String> symbols, Function<String, @Nullable Instrument> definitions) {
+    public static boolean mayBeOn(
+            Instrument option, Stream<String> symbols, Function<String, @Nullable Instrument> definitions) {
         List<Instrument> named = defined(symbols, definitions).toList();
-        Instrument own = named.isEmpty() || !option.kind().isOption() || option.underlying() == null ? null : definitions.apply(option.underlying());
+        Instrument own = named.isEmpty() || !option.kind().isOption() || option.underlying() == null
+                ? null
+                : definitions.apply(option.underlying());
         return own == null || named.contains(own) || named.stream().noneMatch(other -> other.kind() == own.kind());
     }
 
-    private static Stream<Instrument> defined(Stream<String> names, Function<String, @Nullable Instrument> definitions) {
+    private static Stream<Instrument> defined(
+            Stream<String> names, Function<String, @Nullable Instrument> definitions) {
         return names.flatMap(name -> Stream.ofNullable(definitions.apply(name)));
     }
 
     private Set<Kind> kinds() {
         return stated.containsKey(Term.KIND)
-                ? all(Term.KIND).map(kind -> Kind.valueOf(kind.toUpperCase(Locale.ROOT))).collect(toSet())
+                ? all(Term.KIND)
+                        .map(kind -> Kind.valueOf(kind.toUpperCase(Locale.ROOT)))
+                        .collect(toSet())
                 : Description.ANY;
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.protocol.service;
 
-import org.shortfall.model.Version;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.shortfall.model.Movement;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Scope;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.WaitingAccounts;
@@ -162,7 +162,10 @@ public sealed interface Query<R> {
     }
 
     /** How far a drop copy has come. */
-    record SessionCopies(String session, @Added boolean withLogonTimes, @Added boolean withOrigins) implements Command<SessionCopyList> {
+    record SessionCopies(
+            String session,
+            @Added boolean withLogonTimes,
+            @Added boolean withOrigins) implements Command<SessionCopyList> {
         /** As a node of this version asks it. */
         public SessionCopies(String session, Version reader) {
             this(session, reader.has(Version.V6), reader.has(Version.V7));

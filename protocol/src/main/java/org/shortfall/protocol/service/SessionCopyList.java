@@ -16,7 +16,9 @@ public record SessionCopyList(List<SessionCopy> copies) {
         Version reader = query.withLogonTimes() ? Version.V6 : Version.V5;
         return new SessionCopyList(copies.stream()
                 .map(copy -> new SessionCopy(
-                        (SessionProgress) VersionedInputs.asIn(reader, copy.latest()), copy.isOpen(), copy.writtenOffBefore()))
+                        (SessionProgress) VersionedInputs.asIn(reader, copy.latest()),
+                        copy.isOpen(),
+                        copy.writtenOffBefore()))
                 .toList());
     }
 }

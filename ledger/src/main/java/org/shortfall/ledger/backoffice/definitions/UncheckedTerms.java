@@ -1,13 +1,10 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.naming.Conditions;
-import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.model.Instrument;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -16,6 +13,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.Names;
@@ -23,6 +21,7 @@ import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
@@ -31,6 +30,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Claims;
+import org.shortfall.model.naming.Conditions;
 import org.shortfall.protocol.NameSpace;
 
 /** Compares what a report stated of an undefined instrument with the definition that lets its fill out of suspense. */
@@ -111,7 +111,8 @@ public record UncheckedTerms(Sections state) {
 
     private static boolean isClaimOf(@Nullable Awaited awaited, String instrument) {
         return awaited != null
-                && (awaited.equals(Awaited.definedAs(awaited.name().source(), instrument)) || awaited.equals(Awaited.definedFor(awaited.name().source(), instrument)));
+                && (awaited.equals(Awaited.definedAs(awaited.name().source(), instrument))
+                        || awaited.equals(Awaited.definedFor(awaited.name().source(), instrument)));
     }
 
     private static Optional<String> instrumentOf(Input input) {

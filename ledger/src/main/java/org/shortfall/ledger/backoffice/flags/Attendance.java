@@ -1,11 +1,11 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 import static org.shortfall.ledger.backoffice.flags.Connection.NEVER;
 import static org.shortfall.ledger.backoffice.flags.Connection.UNDATED;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.SessionDeclarations.Declaration;
@@ -23,15 +23,15 @@ final class Attendance {
     private Declaration declared;
     private SessionHours hours;
     /** Its hours before this time are accounted for. */
-private long absentSinceNs = UNDATED;
+    private long absentSinceNs = UNDATED;
 
     /** An operator has accepted the absence until this time, or until the session next logs on. */
     private long excusedUntilNs = NEVER;
 
     private boolean isGapOpen;
 
-/** It was due, and no copy was there, at the latest epoch. */
-private boolean isMissed;
+    /** It was due, and no copy was there, at the latest epoch. */
+    private boolean isMissed;
 
     Attendance(Declaration declared, Gaps gaps) {
         this.gaps = gaps;
@@ -67,7 +67,7 @@ private boolean isMissed;
             if (isBroken && !isStoodInFor) {
                 session.loseAbsence(periodAfter(provedNs).startNs());
                 own.settle(nowNs);
-closeGap();
+                closeGap();
             }
             if (!isBroken || !isStoodInFor) {
                 provedNs = Math.max(provedNs, Math.max(span.sinceNs(), span.untilNs()));
@@ -181,7 +181,7 @@ closeGap();
             return 0;
         }
         long startNs = isGapOpen ? Long.MAX_VALUE : missedPeriod().startNs();
-// If that time has passed, the session is logged on, and its own lease asks for the epoch.
+        // If that time has passed, the session is logged on, and its own lease asks for the epoch.
         return startNs == Long.MAX_VALUE || startNs + LEASE_NS <= nowNs ? Long.MAX_VALUE : startNs + LEASE_NS;
     }
 

@@ -1,11 +1,11 @@
 package org.shortfall.ledger.backoffice.flags;
 
 import static java.util.Objects.requireNonNullElse;
-import org.shortfall.model.SessionBookmark.Origin;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 import static org.shortfall.ledger.backoffice.flags.Connection.NEVER;
 import static org.shortfall.ledger.backoffice.flags.Connection.UNDATED;
 
+import org.shortfall.model.SessionBookmark.Origin;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -22,7 +22,7 @@ final class Coverage {
 
     private static final Origin FROM_BEFORE_VERSION_7 = new Origin(0, false);
 
-private State state = State.LOGGED_OUT;
+    private State state = State.LOGGED_OUT;
     private long sinceNs = UNDATED;
     private long untilNs = NEVER;
 
@@ -56,7 +56,9 @@ private State state = State.LOGGED_OUT;
         boolean isReset = connection.latest.logonNumber() == 1;
         Origin its = requireNonNullElse(
                 connection.latest.bookmark().origin(),
-                isReset && !connection.hasCaughtUp ? new Origin(connection.latest.connection(), false) : FROM_BEFORE_VERSION_7);
+                isReset && !connection.hasCaughtUp
+                        ? new Origin(connection.latest.connection(), false)
+                        : FROM_BEFORE_VERSION_7);
         // Until it has caught up, only a connection that can bring nothing from before its Logon tells anything.
         if (connection.aliveNs <= untilNs && !isReset && !its.followsSkip()) {
             return;
@@ -141,7 +143,9 @@ private State state = State.LOGGED_OUT;
         return state == State.LOGGED_OUT;
     }
 
-    ProvedSpan span() { return new ProvedSpan(sinceNs, untilNs); }
+    ProvedSpan span() {
+        return new ProvedSpan(sinceNs, untilNs);
+    }
 
     long coveredUntilNs() {
         return coveredUntilNs;

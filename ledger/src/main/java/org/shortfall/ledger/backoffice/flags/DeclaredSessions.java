@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import org.shortfall.model.RuleChange;
 import static java.util.stream.Collectors.groupingBy;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 
@@ -15,6 +14,7 @@ import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.protocol.ByteReader;
@@ -119,7 +119,10 @@ public final class DeclaredSessions implements Section {
     private void judge(Entry entry, @Nullable Session session, long nowNs) {
         List<ProvedSpan> spans = new ArrayList<>();
         for (List<Entry> copy : otherCopies.getOrDefault(entry.declared.session(), List.of())) {
-            spans.add(copy.stream().map(each -> each.coverage.span()).reduce(ProvedSpan::overlap).orElseThrow());
+            spans.add(copy.stream()
+                    .map(each -> each.coverage.span())
+                    .reduce(ProvedSpan::overlap)
+                    .orElseThrow());
             if (session != null) {
                 standIn(copy, spans.getLast(), session, entry, nowNs);
             }
@@ -133,7 +136,9 @@ public final class DeclaredSessions implements Section {
             entry.attendance.judgeBeforeVersion7(
                     nowNs,
                     session != null && session.mayHaveSentAt(nowNs),
-                    spans.stream().mapToLong(ProvedSpan::untilNs).reduce(entry.coverage.span().untilNs(), Math::max));
+                    spans.stream()
+                            .mapToLong(ProvedSpan::untilNs)
+                            .reduce(entry.coverage.span().untilNs(), Math::max));
         }
     }
 
@@ -171,7 +176,8 @@ public final class DeclaredSessions implements Section {
         long dueNs = Long.MAX_VALUE;
         for (Entry entry : entries.values()) {
             long lapseNs = entry.coverage.coveredUntilNs() + LEASE_NS;
-            dueNs = Math.min(dueNs, Math.min(entry.attendance.dueAfter(nowNs), lapseNs > nowNs ? lapseNs : Long.MAX_VALUE));
+            dueNs = Math.min(
+                    dueNs, Math.min(entry.attendance.dueAfter(nowNs), lapseNs > nowNs ? lapseNs : Long.MAX_VALUE));
         }
         return dueNs;
     }

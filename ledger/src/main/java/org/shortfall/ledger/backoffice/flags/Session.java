@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import org.shortfall.model.RuleChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import org.shortfall.ledger.backoffice.flags.Connection.Standing;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
@@ -142,10 +142,13 @@ final class Session {
     private boolean isFirstSignOfReset(Connection ended) {
         if (!keepsSignsOfResets()) {
             return any(open -> open.isOpen()
-                    && all(each -> each.isAbandoned() && each.mayHaveReset(open)).equals(List.of(ended)));
+                    && all(each -> each.isAbandoned() && each.mayHaveReset(open))
+                            .equals(List.of(ended)));
         }
         return any(open -> open.isOpen()
-                && first(each -> (each.isAbandoned() || each.standing == Standing.REPLACED) && each.latest.logonNumber() != 0 && each.mayHaveReset(open))
+                && first(each -> (each.isAbandoned() || each.standing == Standing.REPLACED)
+                                && each.latest.logonNumber() != 0
+                                && each.mayHaveReset(open))
                         .equals(Optional.of(ended)));
     }
 
@@ -166,8 +169,8 @@ final class Session {
         for (Connection call : all(each -> !each.isConnectedAt(nowNs))) {
             overtakerOf(call).ifPresent(renumbered -> {
                 lose(List.of(call), renumbered);
-coverage.settle(nowNs);
-coverage.interrupt();
+                coverage.settle(nowNs);
+                coverage.interrupt();
             });
         }
         if (!hasWholeConnection() && mayHaveSentAt(nowNs)) {
@@ -185,7 +188,7 @@ coverage.interrupt();
         all(each -> each.hasCaughtUp && each.vouchesAt(nowNs) && each.isConnectedAt(nowNs))
                 .forEach(copy -> coverOthers(copy, nowNs));
         forgetOld();
-        }
+    }
 
     /**
      * The connection that logged on within a call's last lease, and caught up without accounting for it. Only the end of that lease
@@ -209,7 +212,7 @@ coverage.interrupt();
             return;
         } else {
             lose(all(Connection::isWhole), renumbered);
-coverage.settle(nowNs);
+            coverage.settle(nowNs);
         }
         renumbered.standing = Standing.WHOLE;
         coverage.interrupt();
@@ -217,13 +220,12 @@ coverage.settle(nowNs);
 
     /** Whether it began no new sequence, but is older than the connections that a stalled shard heard of first and took for the oldest. */
     private boolean isHeardOfLate(Connection one) {
-        return keepsSignsOfResets() && one.latest.logonSentNs() != 0
+        return keepsSignsOfResets()
+                && one.latest.logonSentNs() != 0
                 && all(Connection::isWhole).stream()
                         .allMatch(each ->
                                 each.cameAfter(one) && one.latest.continues().containsAll(each.latest.continues()));
     }
-
-    
 
     /** Another copy has logged out. A connection that had ended by then, and that it stood in for, owes nothing more. */
     void closeCovered(long nowNs, Coverage coverage) {
@@ -279,7 +281,8 @@ coverage.settle(nowNs);
     /** The counterparty will not resend what it made while it was away. No later proof of a connection takes this loss back. */
     void loseAbsence(long sinceNs) {
         connections.forEach(each -> each.rivalOpenedNs = Connection.UNDATED);
-        gaps.open(source, Gaps.ofNewSequence(name), Phrase.of(Wording.UNPROVED_ABSENCE, source, Gaps.secondOf(sinceNs)));
+        gaps.open(
+                source, Gaps.ofNewSequence(name), Phrase.of(Wording.UNPROVED_ABSENCE, source, Gaps.secondOf(sinceNs)));
     }
 
     /** A first copy whose reports were only held up has proved to be alive beside the new sequence, so that is a second copy. */
@@ -291,11 +294,12 @@ coverage.settle(nowNs);
 
     /**
      * A connection that was taken for a new sequence may account for the old one after all, once a stalled shard has given its node the
-     * report to check by. 
+     * report to check by.
      */
     private void takeLossBackIfContinued(Connection renumbered) {
         List<Connection> lost = all(each -> each.rivalOpenedNs != Connection.UNDATED);
-        if (keepsSignsOfResets() && renumbered.latest.logonSentNs() != 0
+        if (keepsSignsOfResets()
+                && renumbered.latest.logonSentNs() != 0
                 && !lost.isEmpty()
                 && lost.stream()
                         .allMatch(each -> each.rivalOpenedNs == renumbered.openedNs
