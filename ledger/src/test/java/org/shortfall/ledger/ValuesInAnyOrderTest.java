@@ -8,6 +8,7 @@ import static org.shortfall.ledger.ValuesInTimeTest.row;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,10 +17,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Schedule;
 import org.shortfall.model.Tick;
+import org.shortfall.model.rows.RowKind;
+import org.shortfall.protocol.Restoration;
 
 /**
  * A week of a stock's prices, overrides, dividends and a split reaches two shards. The model knows only the true order. Times are in
@@ -149,6 +154,43 @@ class ValuesInAnyOrderTest {
         shards.second.fill("A", "D", -1, "5", 300);
 
         assertThat(ContractDesk.doubts(shards.second, "A")).contains(Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void aRecoveredShardsOldFilesDoNotUndoWhatAnotherStillHas() {
+        long nowS = 1_800_000_000;
+        ShardPair before = new ShardPair();
+        List<Input> older =
+                List.of(row("X long_rate=0.4 stated_at=100"), ValuesInTimeTest.override("80", 100), schedule(1, 100));
+        older.forEach(input -> send(before, nowS, input));
+        List.of(
+                        row("X long_rate=0.9 stated_at=200"),
+                        new PriceRelease("X", "kim", "reopened").statedAt(200 * SECOND),
+                        schedule(900_000, 200))
+                .forEach(input -> send(before, nowS, input));
+        before.second.send(Rows.of(RowKind.ACCOUNTS, "account=O schedule=H"));
+        Iterator<Desk> desks = List.of(new ShardPair().first, before.second).iterator();
+        ShardPair after = new ShardPair(desks::next);
+        after.first.rig.apply(new Restoration(nowS + 60));
+
+        older.forEach(input -> send(after, nowS + 90, input));
+        assertThat(after.second.rig.margin("A").requirement()).isEqualByComparingTo("270000");
+        assertThat(after.second.rig.margin("O").requirement()).isEqualByComparingTo("900000");
+
+        send(after, nowS + 90, row("X long_rate=0.5 stated_at=300"));
+        assertThat(after.second.rig.margin("A").requirement()).isEqualByComparingTo("150000");
+    }
+
+    @Test
+    void anUndatedScheduleIsAsNewAsItsArrival() {
+        ShardPair shards = new ShardPair();
+        send(shards, 90_000, schedule(2, 0));
+
+        assertThat(shards.decide(90_000, schedule(1, 89_000)).outcomes()).containsExactly(Outcome.REFUSED);
+    }
+
+    private static Schedule schedule(long minimumEquity, long statedS) {
+        return new Schedule("H", BigDecimal.valueOf(minimumEquity), List.of(), statedS * SECOND);
     }
 
     private static void send(ShardPair shards, long nowS, Input input) {

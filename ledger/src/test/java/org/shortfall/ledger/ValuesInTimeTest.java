@@ -30,6 +30,7 @@ import org.shortfall.model.Reason.Cause;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Stated;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
@@ -386,6 +387,21 @@ class ValuesInTimeTest {
         assertThat(load.apply(450, " stated_at=500")).isEqualTo(Outcome.SAVED);
         assertThat(load.apply(950, time)).isEqualTo(Outcome.REFUSED);
         assertThat(flags()).containsExactly(Cause.OLD_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anActionThatFastClocksBroughtForwardFlagsUntilItsTime(boolean isSplit) {
+        desk.clock(100);
+        save(new Tick("X", price("100"), 100 * SECOND).goodUntil(Long.MAX_VALUE));
+        save(isSplit ? split(1, 2, 1, 1_800, 100) : dividend(1, "5", 1_800, "regular"));
+        desk.clock(3_700);
+        desk.clock(120);
+        restart(desk);
+        assertThat(flags()).containsExactly(Cause.EARLY_ACTION);
+
+        desk.clock(1_800);
+        assertRight("10000");
     }
 
     private void holdCall() {

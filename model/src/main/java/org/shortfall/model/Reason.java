@@ -179,7 +179,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         SPAN_METHOD(
                 Flag.INCOMPLETE,
                 false,
-                "the SPAN file asks for a method that is not implemented, and the requirement leaves it out");
+                "the SPAN file asks for a method that is not implemented, and the requirement leaves it out"),
+        EARLY_ACTION(
+                Flag.INCOMPLETE,
+                false,
+                "fast clocks made a split, an adjustment or a dividend take effect early: the figure is right again once its time comes");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

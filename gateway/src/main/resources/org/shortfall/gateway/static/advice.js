@@ -47,6 +47,7 @@ const ENDINGS = {
   opened_premium:
     "If these options are margined like futures, take their premium out of the holders' cash.\n" +
     "Then: shortfall confirm INSTRUMENT --reason TEXT",
+  early_action: "Put the clocks right, and wait for the action's time (shortfall actions).",
   future_price: "Load its price again (shortfall load prices).",
   old_price: "Load a price that says how long it is good for: shortfall load prices FILE --good-until TIME",
   shard_silent: "It ends when the shard serves again.",

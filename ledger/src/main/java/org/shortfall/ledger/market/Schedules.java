@@ -65,15 +65,13 @@ public final class Schedules implements Section {
     }
 
     /** Judges a schedule, by the rule for any other change of terms: the latest statement stands. */
-    public Verdict take(Schedule schedule, long nowNs) {
+    public Verdict take(Schedule schedule, long nowNs, long undatedNs) {
         Stated.requireNotAhead(schedule.statedAtNs(), nowNs);
         requireKnownTargets(schedule);
         Stored old = stored.get(schedule.name());
         Stored sent = new Stored(schedule, idsOf(schedule), schedule.statedAtNs());
         if (old == null) {
-            // One with no time supersedes those of earlier days, and gives way to any that is dated today.
-            long statedAtNs =
-                    sent.statedAtNs == Stated.UNDATED ? nowNs - nowNs % Times.NS_PER_DAY - 1 : sent.statedAtNs;
+            long statedAtNs = sent.statedAtNs == Stated.UNDATED ? undatedNs : sent.statedAtNs;
             return stored.size() == MOST
                     ? Verdict.refused("a cluster can have at most " + MOST + " schedules")
                     : put(new Stored(schedule, sent.ids, statedAtNs));
@@ -86,6 +84,12 @@ public final class Schedules implements Section {
         }
         return Verdict.superseded(
                 "schedule %s was stated otherwise at %s".formatted(schedule.name(), Times.toInstant(old.statedAtNs)));
+    }
+
+    /** As of when the schedule stands, or zero. */
+    public long statedAtNs(String name) {
+        Stored old = stored.get(name);
+        return old == null ? Stated.UNDATED : old.statedAtNs;
     }
 
     /** For a schedule that the deciding shard has accepted. */

@@ -25,7 +25,7 @@ import org.shortfall.model.Times;
 import org.shortfall.protocol.Records;
 
 /**
- * Lets the latest statement of each term, vector and override stand, in whatever order the inputs arrive. Only the shard that
+ * Lets the latest statement of each term, vector and override stand, in whatever order the inputs arrive. The shard that
  * decides on an input compares times. The other shards get what it has applied, with the time that places it against their
  * corporate actions.
  */
@@ -220,14 +220,16 @@ public final class LatestTerms {
             case Instrument terms when keepsTimes() -> terms.statedAt(statedNs);
             case InstrumentChange change when keepsTimes() -> change.statedAt(statedNs);
             case Scenarios vector when keepsTimes() -> vector.statedAt(statedNs);
-            case PriceOverride repeat
-            when keepsTimes()
-                    && !isDated(statedNs)
-                    && state.adjustments.of(id).override() instanceof PriceOverride standing
-                    && restatements.idOf(repeat.given(repeat.instrument(), standing.timeNs())) == id ->
-                repeat.given(repeat.instrument(), standing.timeNs());
+            case PriceRelease release when keepsTimes() -> release.statedAt(statedNs);
+            case PriceOverride repeat when keepsTimes() && !isDated(statedNs) -> asOldAsTheStanding(repeat, id);
             default -> plain;
         };
+    }
+
+    private PriceOverride asOldAsTheStanding(PriceOverride repeat, int id) {
+        PriceOverride standing = state.adjustments.of(id).override();
+        PriceOverride dated = standing == null ? repeat : repeat.given(repeat.instrument(), standing.timeNs());
+        return restatements.idOf(dated) == id ? dated : repeat;
     }
 
     private boolean keepsTimes() {
@@ -283,8 +285,20 @@ public final class LatestTerms {
             return override.timeNs();
         } else if (plain instanceof PriceRelease) {
             return TermTimes.NEVER;
-        } else if (state.versions.has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE)) {
-            return row.isNew() && !state.recoveries.isOpen() ? Math.max(1, nowNs() - Stated.MOST_AHEAD_NS) : 1;
+        }
+        return undatedNs(row.isNew());
+    }
+
+    /** The time of a schedule that is new and states none. */
+    public long undatedScheduleNs() {
+        return state.versions.has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE)
+                ? undatedNs(true)
+                : nowNs() - nowNs() % Times.NS_PER_DAY - 1;
+    }
+
+    private long undatedNs(boolean isNew) {
+        if (state.versions.has(RuleChange.UNDATED_ROWS_KEEP_THEIR_PLACE)) {
+            return isNew && !state.recoveries.isOpen() ? Math.max(1, nowNs() - Stated.MOST_AHEAD_NS) : 1;
         }
         return Math.max(1, nowNs() / Times.NS_PER_DAY * Times.NS_PER_DAY - 1);
     }

@@ -84,6 +84,18 @@ record Restatements(Sections state) {
                         > Objects.requireNonNullElse(old.risk().goodUntilNs(), 0L);
     }
 
+    /** The columns of an instrument that the input states. */
+    static Set<TermColumn> statedBy(Input input) {
+        return switch (input) {
+            case Instrument _ -> EnumSet.copyOf(TermColumn.ofInstruments());
+            case InstrumentChange row ->
+                TermColumn.where(TermColumn.ofInstruments(), column -> column.cellOf(row) != null);
+            case Scenarios _ -> EnumSet.of(SCENARIOS);
+            case PriceOverride _, PriceRelease _ -> EnumSet.of(OVERRIDE);
+            default -> Set.of();
+        };
+    }
+
     private boolean wasNeverOverridden(int id) {
         return state.latestTerms.ofInstruments.timeNs(id, OVERRIDE) == TermTimes.NEVER
                 && state.adjustments.of(id).override() == null;
@@ -127,8 +139,7 @@ record Restatements(Sections state) {
     /** Terms that wait in suspense are later than those in force, so a row is compared with them. */
     private Restatement ofTerms(int id, Input sent, boolean isDated) {
         InstrumentChange row = sent instanceof Instrument whole ? InstrumentChange.of(whole) : (InstrumentChange) sent;
-        Set<TermColumn> stated = TermColumn.where(
-                TermColumn.ofInstruments(), column -> sent instanceof Instrument || column.cellOf(row) != null);
+        Set<TermColumn> stated = statedBy(sent);
         Instrument old = switch (state.suspense.like(sent)) {
             case Instrument waiting -> waiting;
             case InstrumentChange waiting -> waiting.applyTo(null, state.instruments::defined);

@@ -67,7 +67,7 @@ public final class Recoveries implements Section {
     }
 
     /** The id of the last recovery before the batch with this number, or zero. */
-    static long before(long batch) {
+    public static long before(long batch) {
         return batch > TimeUnit.NANOSECONDS.toMicros(Long.MAX_VALUE) ? batch / BATCHES_A_SECOND : 0;
     }
 

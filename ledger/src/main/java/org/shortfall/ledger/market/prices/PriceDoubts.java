@@ -42,6 +42,7 @@ public final class PriceDoubts {
     public final VouchedPrices vouched;
     public final QuietPrices quiet;
     public final PricesAhead ahead;
+    public final EarlyActions earlyActions;
     public final Lapses lapses;
     public final Unmentioned unmentioned;
     public final RedefinedHoldings redefinedHoldings;
@@ -66,6 +67,7 @@ public final class PriceDoubts {
         manual = new ManualPrices(state);
         quiet = new QuietPrices(state);
         ahead = new PricesAhead(state);
+        earlyActions = new EarlyActions(state);
         lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
@@ -168,6 +170,7 @@ public final class PriceDoubts {
             contradictedRates.afterEpoch();
             earlyFills.afterEpoch();
             state.calendar.needEpochAt(Math.min(expiries.nextReviewNs(), manual.nextReviewNs()));
+            earlyActions.afterEpoch(beforeNs);
             unmentioned.drop(epoch.drops());
             unmentioned.dispute(epoch);
             unmentioned.take(epoch.mentions());
