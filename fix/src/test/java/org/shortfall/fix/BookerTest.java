@@ -44,6 +44,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Side;
+import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
 import org.shortfall.model.naming.Maturity;
@@ -608,7 +609,7 @@ class BookerTest extends BookerFixture {
     @CsvSource({"0, 00:00, true", "0, 15:00, true", "-1, 21:00, false"})
     void aTradeWithNoTimeFlagsAnAccountWhoseCutOffIsOnItsDate(int day, LocalTime time, boolean flagged) {
         long cutOffNs = Times.toNs(dayZero.plusDays(day).atTime(time).toInstant(ZoneOffset.UTC));
-        cluster.client.submit(new CutOff(account, cutOffNs, true)).join();
+        bookStatementThatAgrees(cutOffNs);
         String date = dayZero.format(BASIC_ISO_DATE);
         assertThat(book(report("17=1|60=|75=" + date + "|52=" + date + "-22:00:00")))
                 .containsExactly(SAVED);
@@ -629,7 +630,7 @@ class BookerTest extends BookerFixture {
     void anAmendmentIsNotPlacedAgainstACutOffByItsSending(String type, @Nullable String time, boolean flagged) {
         book(report("17=1"));
         long cutOffNs = Times.toNs(dayZero.atTime(16, 0).toInstant(ZoneOffset.UTC));
-        cluster.client.submit(new CutOff(account, cutOffNs, true)).join();
+        bookStatementThatAgrees(cutOffNs);
 
         String date = dayZero.format(BASIC_ISO_DATE);
         String made = time == null ? "60=" : at(0, time);
@@ -639,6 +640,14 @@ class BookerTest extends BookerFixture {
         assertThat(cluster.margin(account).reasons())
                 .extracting(reason -> reason.cause().label())
                 .containsExactlyElementsOf(flagged ? List.of("bust_after_statement") : List.of());
+    }
+
+    private void bookStatementThatAgrees(long cutOffNs) {
+        cluster.client.submit(new CutOff(account, cutOffNs, true)).join();
+        cluster.client
+                .submit(new StatementAdjustment(
+                        account, cutOffNs, Integer.MAX_VALUE, 1, 0, true, List.of(), List.of(), "ann", "it agrees"))
+                .join();
     }
 
     private String inForm(String form) {

@@ -2,9 +2,11 @@ package org.shortfall.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A report of no trade that states all the charges of its order, which has two fills of 10 shares at 50. */
 class OrderTotalsTest extends BookerFixture {
@@ -74,5 +76,63 @@ class OrderTotalsTest extends BookerFixture {
 
     private String total(String fields) {
         return report("32=0|31=0|6=50|" + (fields.contains("|14=") ? "" : "14=20|") + fields);
+    }
+
+    @Test
+    void aTotalThatIsStatedAgainOnAnotherDateIsFlagged() {
+        book(report("17=1|" + at(-1, "20:00:00")), total("17=2|150=3|12=8|" + at(-1, "21:00:00")));
+        assertHolds("ACME 10");
+        book(total("17=3|150=B|12=8"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void soIsAChargedFillOfAnotherDateThanItsTotal() {
+        book(total("17=2|150=B|12=8|" + at(-1, "23:59:00")));
+        book(report("17=1|12=8"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void soIsABustOfAnotherDateThanItsTotal() {
+        book(report("17=1|" + at(-1, "20:00:00")), total("17=2|150=B|12=8"));
+        book(report("17=3|150=H|19=1"));
+        assertFlagged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTotalUnderAnotherOrderIdMayRepeatTheChargesOfFills(boolean isTotalFirst) {
+        for (int order = 1; order <= 2; order++) {
+            dismissAll();
+            List<String> reports = List.of(
+                    report("17=F%d|37=OLD%1$d|12=8".formatted(order)),
+                    total("17=T%d|37=NEW%1$d|150=B|12=8".formatted(order)));
+            (isTotalFirst ? reports.reversed() : reports).forEach(this::book);
+            assertFlagged("ACME " + 10 * order);
+        }
+    }
+
+    @Test
+    void totalsThatPassTheirFillsFlagOnlyUntilThoseCome() {
+        book(total("17=T1|37=O1|150=B|12=8"), total("17=T2|37=O2|150=B|12=8"));
+        book(report("17=1|37=O1|12=8"), report("17=2|37=O2|12=8"), report("17=2|37=O2|12=8"));
+        assertHolds("ACME 20");
+        assertEquity("-16");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 12:00:00", "3, 12:00:01"})
+    void aFillThatItsTotalCannotIncludeIsFlagged(int commission, String time) {
+        book(report("17=1"), total("17=2|150=D|39=1|12=8"));
+        book(report("17=3|12=" + commission + "|" + at(0, time)));
+        assertFlagged("ACME 20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"55=BETA", "54=2"})
+    void twoOrdersWithOneOrderIdAreFlagged(String other) {
+        book(report("17=1"), total("17=2|150=B|12=8"), total("17=3|150=B|12=8|" + other));
+        assertFlagged("ACME 10");
     }
 }

@@ -12,6 +12,7 @@ import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Comparisons;
@@ -46,8 +47,10 @@ public final class Inquiry {
         first.questions().forEach((row, question) -> {
             Original indexed = next.next();
             Original original = indexed.equals(Original.Missing.ELSEWHERE) ? question.ifNotIndexed() : indexed;
-            boolean isRepeat = !(question.input() instanceof Amendment);
-            if (isRepeat && Identities.isRepeatOf(original, question.fingerprint(), question.stated())) {
+            // Cash that is sent again may state the purpose that its original lacked.
+            boolean mayChangeState = question.input() instanceof Amendment
+                    || (question.input() instanceof CashMovement cash && cash.purpose() != null);
+            if (!mayChangeState && Identities.isRepeatOf(original, question.fingerprint(), question.stated())) {
                 reasons.remove(row);
             } else {
                 journaledRows.add(row);

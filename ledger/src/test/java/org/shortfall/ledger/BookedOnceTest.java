@@ -192,6 +192,8 @@ class BookedOnceTest {
         desk.send(new Dividend("d", 1, "Y", ONE, 145 * HOUR));
         desk.send(new Split("s", 9, "Y", 2, 1, 160 * HOUR, 200 * HOUR));
         reconcile(STATEMENT_NS, "X", 0, "USD", -1);
+        assertThat(desk.send(new Dismissal("A", position(), "ann", "the break is a fee")))
+                .isEqualTo(SAVED);
         Fill giveUp = new Fill("s", 1, "A", "", "Y", 10, 60 * ONE, TRADE_NS);
         desk.send(giveUp);
         Booking booking = booking();
@@ -219,7 +221,7 @@ class BookedOnceTest {
         assertThat(desk.send(adjustment(STATEMENT_NS, comparedAt, "X", 0, "USD", 10)))
                 .isEqualTo(CONFLICT);
         assertThat(desk.cash("A")).isEqualByComparingTo("1010");
-        assertThat(causes()).isEmpty();
+        assertThat(causes()).containsExactly(Reason.Cause.HALF_LOADED);
     }
 
     @ParameterizedTest

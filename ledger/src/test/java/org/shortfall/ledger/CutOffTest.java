@@ -114,7 +114,8 @@ class CutOffTest {
                 () -> open("A", CUT_OFF_NS),
                 () -> desk.send(split(LATER_NS)),
                 () -> desk.send(new Dividend("s", 2, "X", ONE, LATER_NS + SECOND).asRegular()),
-                () -> desk.send(new Dividend("s", 3, "Y", ONE, EARLIER_NS).asRegular()),
+                () -> desk.send(
+                        new Dividend("s", 3, "Y", ONE, EARLIER_NS).asRegular().payableAt(CUT_OFF_NS)),
                 () -> desk.send(new Dividend("s", 4, "Y", 3 * ONE, LATER_NS).asRegular())));
         Collections.shuffle(steps, new Random(seed));
         steps.forEach(Runnable::run);

@@ -3,6 +3,7 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.util.List;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.RiskVector;
@@ -11,6 +12,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 
@@ -79,6 +81,11 @@ final class Desk {
 
     BigDecimal equity(String account) {
         return rig.margin(account).equity();
+    }
+
+    List<Reason.Cause> causesAfterRestart(String account) {
+        restart();
+        return rig.margin(account).reasons().stream().map(Reason::cause).toList();
     }
 
     MarkedTerms listing(String instrument) {

@@ -228,14 +228,15 @@ class MoneyByFieldsTest {
         desk.send(DIVIDEND);
 
         assertThat(desk.cash("A")).isEqualByComparingTo(cash);
-        assertThat(causes()).isEmpty();
+        assertThat(causes())
+                .isEqualTo(hour < 100 && cashBreak != 0 ? List.of(Reason.Cause.DIVIDEND_ON_STATED_SHARES) : List.of());
     }
 
     @Test
     void aLateOneWithNoPayDateFlagsUntilThatComesAndTheStatementIsBookedAgain() {
         reconcile(150, 100);
         desk.send(BARE);
-        assertThat(causes()).containsExactly(NO_PAY_DATE);
+        assertThat(causes()).containsExactly(NO_PAY_DATE, Reason.Cause.DIVIDEND_ON_STATED_SHARES);
         assertThat(inventory(150).accounts().getFirst().dividends()).hasSize(1);
 
         assertThat(desk.send(DIVIDEND)).isEqualTo(SAVED);

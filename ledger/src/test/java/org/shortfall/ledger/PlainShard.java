@@ -47,6 +47,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Records;
@@ -73,6 +74,10 @@ public final class PlainShard {
     /** The accounts whose opening has not been ended, and whether each has any opening cash or position yet. */
     private final Map<String, Boolean> unended = new HashMap<>();
 
+    private final Map<String, Set<Object>> unbookedRows = new HashMap<>();
+    private final Map<String, BigDecimal> openingCash = new HashMap<>();
+    private final Map<String, String> latestUnbooked = new HashMap<>();
+    private final Map<String, String> latestInConflict = new HashMap<>();
     private final List<Input> waiting = new ArrayList<>();
 
     private final PlainVectors vectors = new PlainVectors();
@@ -165,7 +170,7 @@ public final class PlainShard {
                         f.sequence(),
                         List.of(f.account(), f.book(), f.instrument(), f.exactQuantity(), f.price()));
             case CashMovement cash -> identified(cash, cash.source(), cash.sequence(), cash);
-            case OpeningPosition o -> opening(o);
+            case OpeningPosition o -> noteIfUnbooked(o, opening(o));
             case Tick tick -> {
                 Tick old = ticks.get(tick.instrument());
                 yield old != null && old.timeNs() == tick.timeNs() && old.price() != tick.price()
@@ -192,7 +197,7 @@ public final class PlainShard {
             if (content.equals(contents.get(identity))) {
                 return REFUSED;
             }
-            StoredReason lacked = Repeats.reason(Reason.Cause.REJECTED_REPORT, new NumberedId(source, sequence), input);
+            StoredReason lacked = reason(Reason.Cause.REJECTED_REPORT, new NumberedId(source, sequence), input);
             conflicts
                     .computeIfAbsent(((Input.ForAccount) input).account(), _ -> new TreeSet<>())
                     .add(lacked.withDetail(Wording.OF_CLOSED_SOURCE, lacked.detail())
@@ -205,7 +210,7 @@ public final class PlainShard {
             }
             conflicts
                     .computeIfAbsent(((Input.ForAccount) input).account(), _ -> new TreeSet<>())
-                    .add(Repeats.reason(Reason.Cause.CONFLICT, new NumberedId(source, sequence), input)
+                    .add(reason(Reason.Cause.CONFLICT, new NumberedId(source, sequence), input)
                             .worded());
             return CONFLICT;
         }
@@ -215,6 +220,43 @@ public final class PlainShard {
         seen.add(identity);
         contents.put(identity, content);
         return save(input);
+    }
+
+    private static StoredReason reason(Reason.Cause cause, NumberedId id, Input input) {
+        StoredReason reason = Repeats.reason(cause, id, input);
+        long timeNs = input instanceof Fill fill ? fill.timeNs() : ((CashMovement) input).timeNs();
+        return timeNs == 0 ? reason : reason.withDetail(Wording.DATED, reason.detail(), Times.toInstant(timeNs));
+    }
+
+    private Outcome noteIfUnbooked(OpeningPosition o, Outcome outcome) {
+        Set<Object> lacked = unbookedRows.computeIfAbsent(o.account(), _ -> new HashSet<>());
+        boolean isDefined = accounts.containsKey(o.account());
+        if (outcome == SAVED || outcome == DUPLICATE) {
+            lacked.remove(holdingOf(o));
+        } else if (isDefined && !isOpening(o.account())) {
+            return outcome;
+        } else if (outcome == CONFLICT && isDefined && instruments.containsKey(o.instrument())) {
+            lacked.remove(holdingOf(o));
+            latestInConflict.put(o.account(), o.instrument());
+        } else {
+            lacked.add(outcome == CONFLICT ? CONFLICT : holdingOf(o));
+            latestUnbooked.put(o.account(), o.instrument());
+        }
+        return outcome;
+    }
+
+    private boolean isOpening(String account) {
+        return unended.containsKey(account)
+                || !unbookedRows.getOrDefault(account, Set.of()).isEmpty();
+    }
+
+    private Stream<Reason> lackingRow(String account) {
+        return Stream.ofNullable(latestUnbooked.get(account))
+                .filter(_ -> !unbookedRows.get(account).isEmpty())
+                .map(name -> Reason.of(Reason.Cause.HALF_LOADED)
+                        .withInput("a row of its opening")
+                        .withDetail("it was not booked, most lately for " + name
+                                + ": load a refused row again, or reconcile the account"));
     }
 
     private Outcome opening(OpeningPosition o) {
@@ -332,6 +374,16 @@ public final class PlainShard {
             case Account a -> {
                 if (!accounts.containsKey(a.account())) {
                     unended.put(a.account(), a.cash().signum() != 0);
+                    openingCash.put(a.account(), a.cash());
+                } else if (isOpening(a.account())
+                        && a.cash().signum() != 0
+                        && a.method() == accounts.get(a.account()).method()
+                        && a.cash().compareTo(openingCash.get(a.account())) != 0) {
+                    unbookedRows
+                            .computeIfAbsent(a.account(), _ -> new HashSet<>())
+                            .add(CONFLICT);
+                    latestUnbooked.put(a.account(), "cash");
+                    return true;
                 }
                 if (a.complete()) {
                     unended.remove(a.account());
@@ -436,11 +488,17 @@ public final class PlainShard {
                             suspended,
                             conflicts.getOrDefault(name, Set.of()).stream(),
                             suspicions.ofAccount(name),
-                            halfLoaded(name))
+                            halfLoaded(name),
+                            lackingRow(name))
                     .flatMap(each -> each)
                     .limit(Reason.MOST_PER_FLAG)
                     .distinct()
                     .toList();
+            reasons = Reason.join(
+                    reasons,
+                    Stream.ofNullable(latestInConflict.get(name))
+                            .map(Reason.of(Reason.Cause.UNBOOKED_OPENING)::withInstrument)
+                            .toList());
             boolean incomplete = !reasons.isEmpty();
             if (incomplete || accounts.containsKey(name)) {
                 Holdings held = accounts.getOrDefault(name, new Holdings(Method.RULES, false, Map.of(), List.of()));

@@ -156,7 +156,7 @@ class StatementsTest {
     void anEarlierFillWaitsButABustOfABookedOneStands() {
         Fill booked = new Fill("s", 1, "A", "", "X", 10, 60 * ONE, 90 * SECOND);
         desk.send(booked);
-        cutOff(false);
+        agree(CUT_OFF_NS);
         desk.send(new FillCorrection("s", 2, booked, Quantity.of(12), 60 * ONE, CUT_OFF_NS + 1));
         desk.send(new CashMovement("s", 3, "A", BigDecimal.TEN, "USD", 90 * SECOND));
         assertThat(desk.rig.margin("A").incomplete()).isFalse();
@@ -197,7 +197,7 @@ class StatementsTest {
         Fill later = new Fill("s", 4, "A", "", "X", 30, 60 * ONE, 110 * SECOND);
         desk.rig.apply(missed, sale, larger, later);
         desk.send(adjustment(cutOff(false), 1, 0, true, "X", -30));
-        desk.send(new CutOff("A", 105 * SECOND, false));
+        agree(105 * SECOND);
         desk.restart();
 
         desk.send(new FillBust("s", 7, later));
@@ -312,5 +312,12 @@ class StatementsTest {
                         Decimals.shortest(line.quantity()).toPlainString()
                                 + (line.price() == null ? "" : "@" + Decimals.format(line.price()))));
         return held;
+    }
+
+    private void agree(long cutOffNs) {
+        desk.clock(120);
+        desk.send(new CutOff("A", cutOffNs, false));
+        desk.send(new StatementAdjustment(
+                "A", cutOffNs, position(), position(), 0, true, List.of(), List.of(), "ann", "it agrees"));
     }
 }

@@ -23,6 +23,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
 /** What a shard does not book, or may have booked twice, leaves account A in doubt. */
@@ -42,10 +43,10 @@ class UnbookedTradesTest {
         desk.send(new CloseSource("oms"));
         assertThat(desk.refusal(new Fill("oms", 1, "A", "", "ACME", 5, 10 * ONE, 5)))
                 .contains("closed");
-        assertThat(isFlagged()).isFalse();
+        assertThat(desk.causesAfterRestart("A")).containsExactly(Reason.Cause.HALF_LOADED);
         desk.send(new Fill(
                 "oms", 2, "A", "", "ACME", 5, 10 * ONE, Duration.ofSeconds(150).toNanos()));
-        assertThat(isFlagged()).isTrue();
+        assertThat(desk.causesAfterRestart("A")).contains(Reason.Cause.REJECTED_REPORT);
     }
 
     @Test

@@ -129,7 +129,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_ON_STATED_SHARES(
                 Flag.INCOMPLETE,
                 true,
-                "a statement changed this holding, and may lack that change's dividend: dismiss this if the change came after the ex time, or once a statement after the pay date is booked"),
+                "a statement's break in this holding or in cash may be of shares that earned this dividend, which the account would then lack: dismiss this if the break changed nothing that it held at the ex time; otherwise a statement from after the pay date ends it"),
         CHARGE_AFTER_STATEMENT(
                 Flag.INCOMPLETE,
                 true,
@@ -183,7 +183,15 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         EARLY_ACTION(
                 Flag.INCOMPLETE,
                 false,
-                "fast clocks made a split, an adjustment or a dividend take effect early: the figure is right again once its time comes");
+                "fast clocks made a split, an adjustment or a dividend take effect early: the figure is right again once its time comes"),
+        UNBOOKED_OPENING(
+                Flag.INCOMPLETE,
+                true,
+                "a position of its opening was not booked, as it conflicts with a fill or another row: reconcile the account with its cash"),
+        DIVIDEND_IN_OPENING(
+                Flag.INCOMPLETE,
+                true,
+                "it opened while this dividend was unpaid, so its cash may lack it: if it held the same quantity at the ex time, book a statement and dismiss this; otherwise a statement from after the pay date ends it");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =
@@ -240,9 +248,21 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                     || this == DISPUTED_ACTION;
         }
 
+        /** Whether it says that an option's mark does not go with its underlying's. */
+        public boolean isOfModel() {
+            return this == LAGGING_OPTION || this == CONTRADICTED_RATES || this == UNQUOTED_OPTION;
+        }
+
+        /** Whether a {@link PriceConfirmation} ends an instrument's doubt of this cause. A jump has rules of its own. */
+        public boolean isConfirmable() {
+            return canTie() || isOfModel() || this == AWAITED_DELIVERY || this == UNDATED_PRICE || this == OLD_TERMS;
+        }
+
         /** Whether it depends on what the account held, and so is kept with its holdings. */
         public boolean isNoted() {
             return this == FORGOTTEN_IN_DOUBT
+                    || this == UNBOOKED_OPENING
+                    || this == DIVIDEND_IN_OPENING
                     || this == DIVIDEND_TWICE
                     || this == DIVIDEND_ON_STATED_SHARES
                     || this == DIVIDEND_IN_BREAK

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param busted what a bust says of its trade
  * @param order the one that it names; null if it names none and is no part of a spread
  * @param isOfSummary its charges are those of all the legs of a spread, and lie on this one
+ * @param subject the instrument and side of an order's total, as some venues number their orders by instrument
  */
 public record ReportDetails(
         ExecutionId id,
@@ -19,7 +20,10 @@ public record ReportDetails(
         boolean namesNoKind,
         @Nullable Busted busted,
         @Nullable String order,
-        boolean isOfSummary)
+        boolean isOfSummary,
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        ReportedFigures subject)
         implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
@@ -30,6 +34,17 @@ public record ReportDetails(
         Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
         charges = List.copyOf(charges);
         Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
+    }
+
+    public ReportDetails(
+            ExecutionId id,
+            boolean isOfTrade,
+            List<Charge> charges,
+            boolean namesNoKind,
+            @Nullable Busted busted,
+            @Nullable String order,
+            boolean isOfSummary) {
+        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null);
     }
 
     /** For a report that names no order. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param account need not be defined. If it is empty, the doubt is listed and flags nobody
  * @param cause why it was not booked. Without an {@code execId}, only this tells one report from another
+ * @param figures those of a trade, by which another trade with its identity is told from it
  */
 public record UnbookedReport(
         String source,
@@ -21,7 +22,10 @@ public record UnbookedReport(
         String account,
         @Nullable Side side,
         String instrument,
-        String cause)
+        String cause,
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        ReportedFigures figures)
         implements Input.ForAccount {
     public UnbookedReport {
         Limits.name("source", source);
@@ -32,6 +36,17 @@ public record UnbookedReport(
                 .withDetail(cause);
         instrument = text.instrument();
         cause = text.detail();
+    }
+
+    public UnbookedReport(
+            String source,
+            @Nullable LocalDate tradeDate,
+            String execId,
+            String account,
+            @Nullable Side side,
+            String instrument,
+            String cause) {
+        this(source, tradeDate, execId, account, side, instrument, cause, null);
     }
 
     /** The same doubt, for the account that has the trade which the report amends. */

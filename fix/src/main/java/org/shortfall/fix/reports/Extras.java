@@ -64,6 +64,14 @@ record Extras(
         };
         boolean isOfTrade = !(notice instanceof Notice.Amended || notice instanceof Notice.SpreadAmended);
         boolean isOfSummary = !(notice instanceof Notice.Traded || notice instanceof Notice.Amended);
-        return List.of(new ReportDetails(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary));
+        return List.of(new ReportDetails(
+                id,
+                isOfTrade,
+                charges,
+                namesNoKind,
+                busted,
+                order,
+                isOfSummary,
+                notice instanceof Notice.OrderTotal total ? total.subject() : null));
     }
 }

@@ -8,7 +8,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,15 +19,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Charge;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Validator;
+import org.shortfall.model.naming.Description;
 
 /**
  * Whose a report is, and how it is known. Each part is read by itself, so that a report that can't be booked still
@@ -304,7 +310,38 @@ final class Heading {
                 requireNonNullElse(account, ""),
                 ifReadable(this::side),
                 report.first(Field.SYMBOL),
-                cause + which);
+                cause + which,
+                isOfOneTrade() ? figures() : null);
+    }
+
+    private boolean isOfOneTrade() {
+        return form != Form.OTHER
+                && ifReadable(this::event) == Event.TRADE
+                && !report.has(Field.LEG_SYMBOL)
+                && !"3".equals(ifReadable(this::multiLegType))
+                && !report.first(Field.SECURITY_TYPE).equals("MLEG");
+    }
+
+    /** It leaves out whatever can't be read. */
+    ReportedFigures figures() {
+        String symbol = report.first(Field.SYMBOL);
+        Description contract = requireNonNullElse(
+                ifReadable(() -> InstrumentFields.REPORT.describe(report, symbol, symbol)),
+                new Description(symbol, symbol, Description.ANY, null, 0));
+        Set<Kind> kinds = contract.kinds();
+        return new ReportedFigures(
+                symbol,
+                ifReadable(this::side),
+                Objects.toString(contract.maturity(), ""),
+                kinds.size() == 1 && Description.OPTIONS.containsAll(kinds)
+                        ? kinds.iterator().next()
+                        : null,
+                contract.strike(),
+                requireNonNullElse(
+                        ifReadable(() ->
+                                Quantity.of("", report.number(Field.LAST_QTY)).abs()),
+                        Quantity.ZERO),
+                requireNonNullElse(ifReadable(() -> Decimals.of("", report.number(Field.LAST_PX))), 0L));
     }
 
     private String execId() {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportedFigures;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
 sealed interface Notice {
@@ -53,7 +54,7 @@ sealed interface Notice {
             implements Notice {}
 
     /** A report of no trade that states all the charges of an order's fills. */
-    record OrderTotal(Execution summary, String order) implements Notice {}
+    record OrderTotal(Execution summary, String order, ReportedFigures subject) implements Notice {}
 
     /**
      * What a trade capture says of itself, or an ExecutionReport that gives a TradeID.

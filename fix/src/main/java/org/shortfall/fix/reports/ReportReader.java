@@ -226,7 +226,9 @@ final class ReportReader {
             throw new InvalidInputException("it states an order's charges, and " + Field.ORDER_ID + " is missing");
         }
         return new Notice.OrderTotal(
-                OrderSummary.ofTotal(heading.id(Side.BUY), heading.order(), heading.tradeTimeNs()), heading.order());
+                OrderSummary.ofTotal(heading.id(Side.BUY), heading.order(), heading.tradeTimeNs()),
+                heading.order(),
+                heading.figures().ofOrder());
     }
 
     private Notice summary(Heading heading, Securities securities, Event event) {

@@ -6,6 +6,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Report;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.UnbookedReport;
 
 /**
@@ -32,6 +33,16 @@ record Step(List<? extends Input> reports, List<? extends Input> notes, String r
     static UnbookedReport unbooked(Report report, String cause) {
         ExecutionId id = (ExecutionId) report.id();
         String instrument = report instanceof Execution trade ? trade.instrument() : "";
-        return new UnbookedReport(id.source(), id.tradeDate(), id.execId(), id.account(), id.side(), instrument, cause);
+        return new UnbookedReport(
+                id.source(),
+                id.tradeDate(),
+                id.execId(),
+                id.account(),
+                id.side(),
+                instrument,
+                cause,
+                report instanceof Execution trade && trade.exactSize().signum() != 0
+                        ? ReportedFigures.of(instrument, trade)
+                        : null);
     }
 }

@@ -24,7 +24,9 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
@@ -661,6 +663,13 @@ class ReportReaderTest {
     void aReportWithNoAccountStillLeavesADoubt() {
         assertThat(translate("1=").doubts())
                 .containsExactly(new UnbookedReport(
-                        "venue", LocalDate.of(2026, 3, 3), "X", "", Side.BUY, "ACME", "Account (1) is missing"));
+                        "venue",
+                        LocalDate.of(2026, 3, 3),
+                        "X",
+                        "",
+                        Side.BUY,
+                        "ACME",
+                        "Account (1) is missing",
+                        new ReportedFigures("ACME", Side.BUY, "", null, 0, Quantity.of(10), 4_950_000_000L)));
     }
 }

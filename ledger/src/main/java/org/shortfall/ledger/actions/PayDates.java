@@ -2,7 +2,6 @@ package org.shortfall.ledger.actions;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +21,7 @@ public final class PayDates {
 
     private final @Nullable Map<Integer, List<Dividend>> byInstrument;
 
-    /** It keeps the map and its lists, which must never change. */
+    /** It keeps the map and its lists, which must never change. A row that takes a dividend back has that one's pay time. */
     public PayDates(@Nullable Map<Integer, List<Dividend>> byInstrument) {
         this.byInstrument = byInstrument;
     }
@@ -73,23 +72,6 @@ public final class PayDates {
         return rowsOf(accrual).getFirst().instrument();
     }
 
-    /**
-     * The pay time of one row, or zero if it is not known. A row that takes a dividend back has that dividend's.
-     *
-     * @param others the instrument's rows that have gone ex
-     */
-    public static long payTimeOf(Dividend row, List<Dividend> others) {
-        return row.amount() >= 0
-                ? row.payTimeNs()
-                : others.stream()
-                        .filter(other -> other.amount() > 0 && other.exTimeNs() == row.exTimeNs())
-                        .min(Comparator.comparing((Dividend other) -> other.amount() != -row.amount())
-                                .thenComparingLong(other ->
-                                        row.payTimeNs() == UNKNOWN ? 0 : Math.abs(other.payTimeNs() - row.payTimeNs())))
-                        .orElse(row)
-                        .payTimeNs();
-    }
-
     private static long latestNs(Accrual accrual, long payNs) {
         return payNs == UNKNOWN ? accrual.exTimeNs() + Accrual.LONGEST_NS + 1 : payNs;
     }
@@ -98,7 +80,7 @@ public final class PayDates {
     private Map<Long, Long> amountsByPayTime(Accrual accrual) {
         List<Dividend> rows = rowsOf(accrual);
         Map<Long, Long> amounts = new TreeMap<>();
-        rows.forEach(row -> amounts.merge(payTimeOf(row, rows), row.amount(), Long::sum));
+        rows.forEach(row -> amounts.merge(row.payTimeNs(), row.amount(), Long::sum));
         amounts.values().removeIf(amount -> amount == 0);
         return amounts;
     }

@@ -53,6 +53,11 @@ public record Verdict(
         return outcome == Outcome.SAVED || outcome == Outcome.DUPLICATE;
     }
 
+    /** Whether it is called a duplicate, and may yet be another input under the same identity. */
+    public boolean isUnsureRepeat() {
+        return outcome == Outcome.DUPLICATE && !reason.isEmpty();
+    }
+
     /** For an outcome from {@link org.shortfall.ledger.identity.Identities}, which refuses only closed sources. */
     public static Verdict ofIdentity(Outcome outcome, Names sources, int source) {
         return switch (outcome) {

@@ -6,13 +6,22 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.Side;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Smile;
 
 /** As much as is known of the identity of a report whose booking would end a doubt. */
 public record Awaited(
-        Name name, @Nullable LocalDate tradeDate, @Nullable Side side) {
+        Name name,
+        @Nullable LocalDate tradeDate,
+        @Nullable Side side,
+        @Nullable ReportedFigures figures) {
+    private Awaited(Name name, @Nullable LocalDate tradeDate, @Nullable Side side) {
+        this(name, tradeDate, side, null);
+    }
+
     /** The part that is always known: an ExecID, or else a sequence. */
     public record Name(String source, String execId, long sequence) implements Comparable<Name> {
         private static final Comparator<Name> ORDER = Comparator.comparing(Name::execId)
@@ -57,6 +66,15 @@ public record Awaited(
         return new Awaited(new Name(account, instrument, Long.MAX_VALUE - 1), null, null);
     }
 
+    public Awaited stating(@Nullable ReportedFigures reported) {
+        return new Awaited(name, tradeDate, side, reported);
+    }
+
+    /** Whether it is an input that goes by a number. */
+    public boolean isNumbered() {
+        return name.execId.isEmpty() && name.sequence < Long.MAX_VALUE - 1;
+    }
+
     /** The report has this name. */
     boolean isMetBy(Awaited report) {
         return (tradeDate == null || tradeDate.equals(report.tradeDate)) && (side == null || side == report.side);
@@ -65,6 +83,9 @@ public record Awaited(
     void writeTo(ByteWriter out) {
         out.string(name.source).string(name.execId).varint(name.sequence);
         out.string(tradeDate == null ? "" : tradeDate.toString()).string(side == null ? "" : side.name());
+        if (figures != null) {
+            out.bytes(Smile.encode(figures));
+        }
     }
 
     static Awaited read(ByteReader in) {
@@ -72,6 +93,9 @@ public record Awaited(
         String date = in.string();
         String side = in.string();
         return new Awaited(
-                name, date.isEmpty() ? null : LocalDate.parse(date), side.isEmpty() ? null : Side.valueOf(side));
+                name,
+                date.isEmpty() ? null : LocalDate.parse(date),
+                side.isEmpty() ? null : Side.valueOf(side),
+                in.remaining() == 0 ? null : Smile.decode(in.bytes(), ReportedFigures.class));
     }
 }

@@ -51,8 +51,8 @@ public final class GapDoubts implements Section {
         return open.isEmpty();
     }
 
-    public boolean isOpen(StoredReason reason) {
-        return open.containsKey(reason);
+    public @Nullable Open find(StoredReason reason) {
+        return open.get(reason);
     }
 
     public List<Reason> reasons(int account) {
@@ -103,6 +103,16 @@ public final class GapDoubts implements Section {
         }
         hasChanged |= any;
         return any;
+    }
+
+    /** More is missing than when accounts were cleared. The position moves too, so a dismissal that is on its way ends nothing. */
+    public void grew(Phrase name, long position) {
+        for (Open gap : List.copyOf(open.values())) {
+            if (gap.stored.input().equals(name)) {
+                gap.accounts.or(gap.dismissed);
+                raise(gap.source, gap.stored, position, gap.accounts);
+            }
+        }
     }
 
     /** Ends the gaps of this name, and says whether there were any. */

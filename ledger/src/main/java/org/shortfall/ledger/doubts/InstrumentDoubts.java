@@ -22,7 +22,8 @@ public final class InstrumentDoubts implements Section {
     /** A doubt, with the position of the input that first raised it. */
     public record Open(int instrument, Reason reason, long position) {}
 
-    private record Entry(Open doubt, StoredReason stored) {}
+    /** @param latestNs when the latest trouble that it stands for arose, or zero if that is not kept */
+    private record Entry(Open doubt, StoredReason stored, long latestNs) {}
 
     /** Every instrument has one from its definition until its feed first names it, so there may be millions for a while. */
     private final List<List<Entry>> byInstrument = new ArrayList<>();
@@ -85,13 +86,31 @@ public final class InstrumentDoubts implements Section {
         Entry old = find(instrument, stored.cause());
         if (old == null || !stored.forms().contains(old.stored)) {
             Reason reason = stored.worded();
-            Entry doubt = new Entry(new Open(instrument, reason, old == null ? position : old.doubt.position), stored);
+            Entry doubt = new Entry(
+                    new Open(instrument, reason, old == null ? position : old.doubt.position),
+                    stored,
+                    old == null ? 0 : old.latestNs);
             end(instrument, reason.cause());
             set(instrument, Stream.concat(others(instrument, reason.cause()), Stream.of(doubt)));
             withCause(reason.cause()).set(instrument);
             incompleteCount += isCounted(reason.cause()) ? 1 : 0;
             raised.add(new InstrumentReason(instrument, reason));
         }
+    }
+
+    /** Notes that an open doubt stands for a trouble of this time too. */
+    public void date(int instrument, Reason.Cause cause, long timeNs) {
+        Entry old = find(instrument, cause);
+        if (old != null && old.latestNs < timeNs) {
+            set(
+                    instrument,
+                    Stream.concat(others(instrument, cause), Stream.of(new Entry(old.doubt, old.stored, timeNs))));
+        }
+    }
+
+    public boolean hasArisenAfter(int instrument, Reason.Cause cause, long timeNs) {
+        Entry doubt = find(instrument, cause);
+        return doubt != null && doubt.latestNs > Math.max(0, timeNs);
     }
 
     /** Each keeps its position. */
@@ -185,14 +204,21 @@ public final class InstrumentDoubts implements Section {
 
     @Override
     public Items freeze() {
-        return Items.of(
-                entries().toList(),
-                (entry, out) ->
-                        entry.stored.writeTo(out.varint(entry.doubt.instrument)).varint(entry.doubt.position));
+        return Items.of(entries().toList(), (entry, out) -> {
+            entry.stored.writeTo(out.varint(entry.doubt.instrument)).varint(entry.doubt.position);
+            if (entry.latestNs != 0) {
+                out.i64(entry.latestNs);
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
-        raise((int) item.varint(), StoredReason.read(item), item.varint());
+        int instrument = (int) item.varint();
+        StoredReason stored = StoredReason.read(item);
+        raise(instrument, stored, item.varint());
+        if (item.remaining() > 0) {
+            date(instrument, stored.cause(), item.i64());
+        }
     }
 }

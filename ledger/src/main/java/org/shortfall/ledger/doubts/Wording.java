@@ -13,6 +13,7 @@ public enum Wording {
     LOAD("the load begun at %s"),
     ADJUSTMENTS("a statement's adjustments"),
     OPENING("its opening"),
+    OPENING_ROWS("a row of its opening"),
 
     // What a report said.
     TRADE("%s at %s"),
@@ -20,6 +21,24 @@ public enum Wording {
     AT_ANOTHER_TIME("%s, dated %s: the original has the same figures and another time"),
     REPEATED_WITH_NO_TIME("%s, with no time: the original has the same figures, and this may be a new one"),
     CASH("cash of %s %s"),
+    DATED("%s, dated %s"),
+    RESTATING("%s, which it gives as %s"),
+    EXERCISE("an exercise of %s"),
+    ASSIGNMENT("an assignment of %s"),
+    IN_BOOK("%s in book %s"),
+    REPORTED_AS("%s: it reports %s"),
+    EXEC_ID_OF_ANOTHER(
+            "%s: it reports %s, and the trade that is booked under its ExecID differs. Unless they are one trade, book this under another ExecID; then dismiss this"),
+    SEE_ORDER("%s: see order %s"),
+    TOTALS("the orders' totals of source %s (%s)"),
+    TOTAL_WITH_NO_FILLS(
+            "no charged fill has the OrderID of a total, so other fills may have had its charges: check order %s with the venue, send any difference as cash, and dismiss this"),
+    CHARGED_PAST_TOTAL(
+            "those of execution %s were not taken, and the order's total may lack them: send any difference as cash, and dismiss this"),
+    TOTAL_OF_ANOTHER_ORDER(
+            "a total for %s was not taken, as one for another instrument or side has its OrderID: send it as cash, and dismiss this"),
+    MAY_BE_OF_DROPPED_DATE(
+            "it may have been saved under a trade date that is no longer kept: if so, bust it; then dismiss this"),
     PAYS_A_DIVIDEND("%s, whose purpose is dividend: send any other part of it under that number, or dismiss this"),
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),
@@ -53,7 +72,8 @@ public enum Wording {
     MAY_BE_CHARGED_TWICE(
             "no fill has the OrderID of a charged summary, so the charges of other fills may be those of its legs"),
     LATER_CHARGES_OF_ORDER("the later charges of order %s of source %s (%s)"),
-    CHARGED_ON_ANOTHER_DATE("they may repeat charges that were booked on an earlier date, or before the upgrade"),
+    CHARGED_ON_ANOTHER_DATE(
+            "they may repeat charges that were booked on another date, or before the upgrade: send any difference as cash, and dismiss this"),
     BUSTED("the bust of %s"),
     LEG_BUSTED("the fill may be part of a spread or an order whose total charges are still booked"),
     LEGS("the legs of %s"),
@@ -80,6 +100,7 @@ public enum Wording {
     LOAD_AGAIN("if it was interrupted, run it again"),
     OPENING_NOT_ENDED(
             "when all its cash and positions are in, end its opening with load --complete, with complete: true by HTTP, or with LoadNotice.endOfOpening in Java"),
+    ROW_NOT_BOOKED("it was not booked, most lately for %s: load a refused row again, or reconcile the account"),
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
@@ -140,6 +161,7 @@ public enum Wording {
     SETTLED_UNADJUSTED("it was settled first, so reconcile the account, and then confirm the option"),
     TRADED_BEFORE_MERGER("the trade missed a split or dividend of %s: reconcile the account, and dismiss this"),
     UNBOOKED_ACTION("the %s of %s: get it booked, or put the accounts right and confirm the instrument"),
+    AND_EARLIER_ACTIONS("%s; an earlier action is in dispute too"),
     SETTLED_BEFORE_SPLIT(
             "it was settled before its split came, perhaps at the new shares' price: reconcile those who held it, then confirm it"),
     TERMS_BEFORE_SPLIT(

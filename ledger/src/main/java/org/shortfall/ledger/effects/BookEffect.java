@@ -354,6 +354,8 @@ public sealed interface BookEffect extends Effect {
             HAS_IT,
             /** It has the cash, and must still note what the dividend paid it. */
             STATED,
+            /** The same, but that is not certain. */
+            MAY_BE_STATED,
             LACKED,
             UNKNOWN
         }
@@ -389,13 +391,13 @@ public sealed interface BookEffect extends Effect {
                 LongPredicate isTaken = position ->
                         book.history().takenBreaks(account, currency).anyMatch(taken -> taken.position() == position);
                 Finding found = amount.signum() == 0 ? Lack.HAS_IT : judge.of(account, amount, isTaken);
-                if (found == Lack.UNKNOWN) {
+                if (found == Lack.UNKNOWN || found == Lack.MAY_BE_STATED) {
                     book.noted().raise(account, doubt);
                 }
                 if (found instanceof AsBreak(long position)) {
                     book.history().take(account, new TakenBreak(position, currency, doubt.accrual()));
                 } else if (found != Lack.HAS_IT) {
-                    if (found != Lack.STATED) {
+                    if (found != Lack.STATED && found != Lack.MAY_BE_STATED) {
                         book.addCash(account, currency, amount);
                     }
                     book.history()

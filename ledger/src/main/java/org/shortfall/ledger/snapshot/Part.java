@@ -97,6 +97,7 @@ public enum Part {
     LOADS(81),
     NEW_ACCOUNTS(82),
     OPENING_STAGES(152),
+    UNBOOKED_ROWS(20),
     OPENING_CASH(83),
     DATED_POSTINGS(84),
     OLD_PAYMENTS(142),

@@ -5,7 +5,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
 
 /**
- * A doubt about one corporate action in one account. It depends on what the account held, which only its book knows, so it is kept
+ * A doubt about one corporate action or opening position in one account. It depends on what the account held, which only its book knows, so it is kept
  * with the account. It ends with a dismissal, or with a statement that settles it.
  *
  * @param name the instrument's when the doubt was raised
@@ -24,9 +24,10 @@ public record NotedDoubt(Reason.Cause cause, int instrument, String name, long t
     }
 
     public Reason reason() {
-        return Reason.of(cause)
-                .withInstrument(name)
-                .withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
+        Reason named = Reason.of(cause).withInstrument(name);
+        return cause == Reason.Cause.UNBOOKED_OPENING
+                ? named
+                : named.withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
     }
 
     public Accrual accrual() {

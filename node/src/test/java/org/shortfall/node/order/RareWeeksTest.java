@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds beyond those of the build that have shown a bug. journal/a-week-in-any-order.md says which. */
 class RareWeeksTest {
@@ -33,10 +32,6 @@ class RareWeeksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a dividend is missing until its pay date if the shares came and went between statements, and nobody sent them",
-            withExceptions = AssertionError.class)
     void sharesThatWereNeverSeenAreOwedTheirDividend() {
         assertThat(roundTripAroundADividend(Map.of(TUESDAY + " trade", List.of(), THURSDAY + " trade", List.of())))
                 .extracting(Verdict::kind)

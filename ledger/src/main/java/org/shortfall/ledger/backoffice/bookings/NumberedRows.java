@@ -1,10 +1,12 @@
 package org.shortfall.ledger.backoffice.bookings;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.flags.Unbooked;
 import org.shortfall.ledger.core.FillJudge;
 import org.shortfall.ledger.core.FillRows;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.identity.StatedTime;
@@ -19,6 +21,8 @@ public final class NumberedRows implements FillJudge {
     private final Identities identities;
     private final StatedTimes times;
     private final Suspense suspense;
+    private final AccountDoubts doubts;
+    private final Unbooked unbooked;
     private final Bookings bookings;
     private final Reports reports;
     private final Fingerprints batchFingerprints = new Fingerprints();
@@ -31,6 +35,8 @@ public final class NumberedRows implements FillJudge {
         identities = state.identities;
         times = state.times;
         suspense = state.suspense;
+        doubts = state.doubts.onAccounts;
+        unbooked = new Unbooked(state);
     }
 
     public void start() {
@@ -39,7 +45,7 @@ public final class NumberedRows implements FillJudge {
 
     @Override
     public int saveFirsts(int from, int to) {
-        return suspense.awaitsAnyNumber()
+        return suspense.awaitsAnyNumber() || doubts.awaitsAnyNumber()
                 ? from
                 : identities.saveWhileNew(
                         rows.sources,
@@ -56,7 +62,7 @@ public final class NumberedRows implements FillJudge {
         int source = rows.sources[row];
         long sequence = rows.postings.sequence(row);
         IdentityMatch seen = identities.judge(source, sequence, fingerprints[row], stated(row));
-        if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
+        if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence) && !doubts.awaitsNumber(sequence)) {
             identities.save(source, sequence, fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
             return Sight.FIRST;
         }
@@ -78,6 +84,7 @@ public final class NumberedRows implements FillJudge {
                 fills.timeNs(row));
         if (verdict.outcome() == Outcome.SAVED) {
             reports.afterFill(rows.sources[row], fills.sequence(row));
+            unbooked.savedNumber(rows.sources[row], fills.sequence(row), rows.accounts[row]);
         }
         return verdict;
     }

@@ -40,8 +40,17 @@ record OtherNames(Sections state) {
 
     static boolean isOtherDate(long day, long tradeDay, long timeNs) {
         long ownDay = Math.floorDiv(timeNs, DAY_NS);
-        long earliest = Math.floorDiv(timeNs - DAY_NS / 2, DAY_NS);
-        return day != tradeDay && day >= earliest && day <= ownDay + ExecutionId.MOST_DAYS_AHEAD;
+        return day != tradeDay && day >= earliestDay(timeNs) && day <= ownDay + ExecutionId.MOST_DAYS_AHEAD;
+    }
+
+    private static long earliestDay(long timeNs) {
+        return Math.floorDiv(timeNs - DAY_NS / 2, DAY_NS);
+    }
+
+    /** Whether a trade of this time could have been saved under a date that can no longer be searched. */
+    boolean mayBeOfDroppedDate(long timeNs) {
+        return state.reports.isDropped(earliestDay(timeNs))
+                && state.versions.has(RuleChange.TRADES_NEAR_A_DROPPED_DATE);
     }
 
     /** The trades that have this ExecID as any of their names, and this account, side and time, under other dates. */

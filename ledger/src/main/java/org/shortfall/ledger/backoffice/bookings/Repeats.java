@@ -59,7 +59,7 @@ public final class Repeats {
 
     /** The input may be a real trade under a reused identity, so its account is in doubt until an operator has looked. */
     Verdict conflict(ReportId id, Input.ForAccount input) {
-        state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
+        state.doubts.raise(accountOf(input), wholeReason(Reason.Cause.CONFLICT, id, input));
         return Verdict.CONFLICT;
     }
 
@@ -74,16 +74,17 @@ public final class Repeats {
     }
 
     /** The input is sound, and the shard has no place for it. So its account lacks it, unless a statement has had it since. */
-    Verdict refuse(ReportId id, Input.ForAccount input, Verdict refusal) {
+    public Verdict refuse(ReportId id, Input.ForAccount input, Verdict refusal) {
         int account = accountOf(input);
         boolean isCovered = switch (input) {
             case Trade trade -> state.cutOffs.coversTrade(account, trade.timeNs());
             case ExecutionCorrection correction -> state.cutOffs.coversTrade(account, correction.timeNs());
+            case Delivery delivery -> state.cutOffs.coversTrade(account, delivery.timeNs());
             case CashMovement cash -> cash.timeNs() != 0 && state.cutOffs.coversCash(account, cash.timeNs());
             default -> false;
         };
         if (!isCovered && state.versions.has(RuleChange.REFUSED_TRADES_FLAGGED)) {
-            StoredReason reason = reason(Reason.Cause.REJECTED_REPORT, id, input);
+            StoredReason reason = wholeReason(Reason.Cause.REJECTED_REPORT, id, input);
             Wording why = isClosed(id) || (input instanceof Amendment amendment && isClosed(amendment.target()))
                     ? Wording.OF_CLOSED_SOURCE
                     : refusal.equals(Trades.TOO_OLD)
@@ -104,7 +105,7 @@ public final class Repeats {
     }
 
     Verdict unchecked(Amendment.OfFill amendment) {
-        StoredReason reason = reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
+        StoredReason reason = wholeReason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
         state.doubts.raiseUntilBooked(accountOf(amendment), reason, amendment.id());
         return Verdict.refused(NOT_COMPARED + ", so nothing was undone: book the difference as a new fill");
     }
@@ -112,14 +113,14 @@ public final class Repeats {
     /** It may be a new trade under an old number. */
     private Verdict unchecked(NumberedId id, Input.ForAccount input) {
         if (state.versions.has(RuleChange.UNCHECKED_REPEATS_FLAGGED)) {
-            state.doubts.raise(accountOf(input), reason(Reason.Cause.UNCHECKED_REPEAT, id, input));
+            state.doubts.raise(accountOf(input), wholeReason(Reason.Cause.UNCHECKED_REPEAT, id, input));
         }
         return new Verdict(Outcome.DUPLICATE, NOT_COMPARED);
     }
 
     /** Its time is no part of its content, so it is a duplicate. But its source's numbers may have started again. */
     private Verdict redated(NumberedId id, Input.ForAccount input) {
-        StoredReason reason = reason(Reason.Cause.UNCHECKED_REPEAT, id, input);
+        StoredReason reason = withWholeContent(Reason.Cause.UNCHECKED_REPEAT, id, input);
         if (stated(input).isUndated()) {
             state.doubts.raise(accountOf(input), reason.withDetail(Wording.REPEATED_WITH_NO_TIME, reason.detail()));
             return new Verdict(Outcome.DUPLICATE, WITH_NO_TIME);
@@ -134,6 +135,37 @@ public final class Repeats {
     }
 
     /** The reason holds the content, so that a dismissal silences only repeats of the input that the operator saw. */
+    private StoredReason wholeReason(Reason.Cause cause, ReportId id, Input input) {
+        StoredReason reason = withWholeContent(cause, id, input);
+        StatedTime stated = stated(input);
+        return stated.isUndated() || stated.timeNs() == 0 || !state.versions.has(RuleChange.REASONS_HOLD_WHOLE_INPUTS)
+                ? reason
+                : reason.withDetail(Wording.DATED, reason.detail(), Times.toInstant(stated.timeNs()));
+    }
+
+    private StoredReason withWholeContent(Reason.Cause cause, ReportId id, Input input) {
+        StoredReason reason = reason(cause, id, input);
+        if (!state.versions.has(RuleChange.REASONS_HOLD_WHOLE_INPUTS)) {
+            return reason;
+        }
+        return switch (input) {
+            case Delivery delivery -> reason.withInstrument(delivery.option()).withDetail(contentOf(delivery));
+            case Amendment.OfFill amendment ->
+                reason.withInstrument(amendment.fill().instrument())
+                        .withDetail(Wording.RESTATING, reason.detail(), contentOf(amendment.fill()));
+            case ExecutionCorrection correction -> reason.withInstrument(correction.instrument());
+            default -> reason;
+        };
+    }
+
+    private static Phrase contentOf(Delivery delivery) {
+        Phrase contracts = Phrase.of(
+                delivery.contracts().signum() > 0 ? Wording.EXERCISE : Wording.ASSIGNMENT,
+                delivery.contracts().abs());
+        return delivery.book().isEmpty() ? contracts : Phrase.of(Wording.IN_BOOK, contracts, delivery.book());
+    }
+
+    /** It names an input by its identity and its main figures. */
     public static StoredReason reason(Reason.Cause cause, ReportId id, Input input) {
         StoredReason reason = StoredReason.of(cause).withInput(id);
         return switch (input) {

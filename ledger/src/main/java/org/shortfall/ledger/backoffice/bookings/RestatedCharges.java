@@ -22,7 +22,8 @@ public final class RestatedCharges {
         this.charges = charges;
     }
 
-    public void passOver(ExecutionId trade, List<Charge> stated, boolean isCorrection) {
+    /** Returns those that the trade had not stated before. */
+    public List<Charge> passOver(ExecutionId trade, List<Charge> stated, boolean isCorrection) {
         PassedOver known = passedOver.of(trade);
         SortedMap<String, BigDecimal> before = known == null ? new TreeMap<>() : known.sums;
         SortedMap<String, BigDecimal> now = new TreeMap<>();
@@ -36,6 +37,10 @@ public final class RestatedCharges {
         } else if (!before.keySet().containsAll(now.keySet())) {
             now.putAll(before);
             passedOver.put(trade, new PassedOver(now));
+            return stated.stream()
+                    .filter(charge -> !before.containsKey(charge.sort()))
+                    .toList();
         }
+        return List.of();
     }
 }

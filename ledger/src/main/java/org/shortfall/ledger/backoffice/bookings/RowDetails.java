@@ -288,7 +288,7 @@ final class RowDetails {
         }
         if (keys.isFree(key + ORDER_KEY)) {
             order = OrderCharges.Order.NONE;
-            return true;
+            return !bookings.summaryChecks.hasChargedOrders(rows.sources[row], rows.accounts[row]);
         }
         byte[] note = keys.note(key + ORDER_KEY);
         if (note == null || note.length == 0) {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.GapDoubts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -31,8 +32,9 @@ public record Gaps(Sections state) {
 
     public Verdict open(SourceGap gap) {
         StoredReason reason = reason(gap.gap(), Phrase.value(gap.cause()));
-        if (state.doubts.ofGaps.isOpen(reason)) {
-            return Verdict.DUPLICATE;
+        GapDoubts.Open known = state.doubts.ofGaps.find(reason);
+        if (known != null) {
+            return openAgain(gap, known);
         }
         boolean isFull = state.doubts.ofGaps.all().size() >= MOST_SHARED;
         if (isFull && flagsEveryAccount()) {
@@ -49,12 +51,33 @@ public record Gaps(Sections state) {
         return Verdict.SAVED;
     }
 
+    /** Nothing tells a copy from a second loss with the same name and cause. */
+    private Verdict openAgain(SourceGap gap, GapDoubts.Open known) {
+        boolean coversItsSource = known.source().isEmpty() || known.source().equals(gap.source());
+        if (!state.versions.has(RuleChange.GAPS_GROW)) {
+            return Verdict.DUPLICATE;
+        }
+        if (!coversItsSource) {
+            open("", gap.gap(), known.stored().detail());
+        }
+        noteOpened(gap.gap());
+        return coversItsSource && known.dismissed().isEmpty() ? Verdict.DUPLICATE : Verdict.SAVED;
+    }
+
     public void open(String source, String gap, Phrase cause) {
-        noteOpened(gap);
+        stamp(gap);
         state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
     }
 
+    /** Follows each new loss under a gap that may be open already. No earlier dismissal answers for it. */
     public void noteOpened(String gap) {
+        stamp(gap);
+        if (state.versions.has(RuleChange.GAPS_GROW)) {
+            state.doubts.ofGaps.grew(Phrase.of(Wording.GAP, gap), state.progress.position());
+        }
+    }
+
+    private void stamp(String gap) {
         if (state.versions.has(RuleChange.DISMISSALS_END_NO_LATER_GAP)) {
             state.stamps.gapOpened(gap, state.propagation.acceptedNsOr(state.progress.entryTimeNs()));
         }

@@ -11,28 +11,42 @@ import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Report;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Side;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Trade;
 import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.protocol.Original;
 
 /** Opens the doubt about a report that could not be booked, and ends an account's doubts by a booking or a dismissal. */
 public final class Unbooked {
+    /** In place of the fingerprint of an input that was dismissed without being booked. */
+    private static final long DISMISSED = 0x6469736D69737365L;
+
     private final Sections state;
     private final AccountDoubts doubts;
 
@@ -52,12 +66,57 @@ public final class Unbooked {
         if (!report.execId().isEmpty()) {
             // Each of an order's summaries awaits the same name.
             boolean isOfOrder = knowsEveryName() && report.execId().startsWith(OrderFill.LEGS_OF);
-            if (keptFor(report) != null || (!isOfOrder && doubts.knows(account, reason.cause(), reason.input()))) {
+            ReportedFigures figures =
+                    state.versions.has(RuleChange.REJECTED_REPORTS_KEEP_THEIR_FIGURES) ? report.figures() : null;
+            awaited = Awaited.execution(report.source(), report.execId(), report.tradeDate(), report.side())
+                    .stating(figures);
+            Kept kept = keptFor(report);
+            if (figures != null && kept instanceof Kept.Root root && isAnother(figures, root.original(), true)) {
+                return state.doubts.raise(account, besideAnother(reason, figures)) ? Verdict.SAVED : Verdict.DUPLICATE;
+            } else if (figures != null && kept == null && awaitsOnlyOthers(account, awaited, figures)) {
+                reason = reason.withDetail(Wording.REPORTED_AS, reason.detail(), figures.inWords());
+            } else if (kept != null || (!isOfOrder && doubts.knows(account, reason.cause(), reason.input()))) {
                 return Verdict.DUPLICATE;
             }
-            awaited = Awaited.execution(report.source(), report.execId(), report.tradeDate(), report.side());
         }
         return state.doubts.raise(account, reason, awaited) ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+
+    /** Whether reports with this identity were rejected before, and each was of another trade. */
+    private boolean awaitsOnlyOthers(int account, Awaited report, ReportedFigures figures) {
+        List<AccountDoubts.Open> earlier = doubts.awaiting(report).stream()
+                .filter(doubt -> doubt.account() == account)
+                .toList();
+        return !earlier.isEmpty()
+                && earlier.stream()
+                        .allMatch(doubt ->
+                                figuresOf(doubt) instanceof ReportedFigures other && other.contradict(figures));
+    }
+
+    private static @Nullable ReportedFigures figuresOf(AccountDoubts.Open doubt) {
+        return doubt.awaited() instanceof Awaited awaited ? awaited.figures() : null;
+    }
+
+    /** @param byContract false for a file's row, by which an operator books a report that named its contract wrongly */
+    private boolean isAnother(ReportedFigures rejected, Trade booked, boolean byContract) {
+        InstrumentNames names = state.names.instruments();
+        int id = names.id(booked);
+        if (rejected.contradict(ReportedFigures.ofSizeAndPrice(booked))) {
+            return true;
+        } else if (!byContract || !state.instruments.isListed(id)) {
+            return false;
+        }
+        Instrument terms = state.adjustments.of(id).termsAt(booked.timeNs(), state.instruments.given(id));
+        int named = names.idAt(rejected.symbol(), booked.timeNs());
+        // A symbol of another kind may be the contract's root or its underlying.
+        return rejected.contradict(terms)
+                || (state.instruments.isListed(named)
+                        && names.survivor(named) != names.survivor(id)
+                        && state.instruments.get(named).terms().kind() == terms.kind());
+    }
+
+    private static StoredReason besideAnother(StoredReason rejected, ReportedFigures figures) {
+        return rejected.withDetail(Wording.EXEC_ID_OF_ANOTHER, rejected.detail(), figures.inWords());
     }
 
     public Verdict report(UnbookedAmendment amendment) {
@@ -103,8 +162,60 @@ public final class Unbooked {
         return state.versions.has(RuleChange.EVERY_NAME_OF_A_TRADE);
     }
 
-    /** Follows each bust or correction that comes as a record. It may have been made some days after its trade. */
-    public void judged(Amendment.OfExecution amendment, Outcome outcome) {
+    /** Follows each input that comes as a record. */
+    public void judged(Input input, Verdict verdict, boolean isOfDropCopy) {
+        if (doubts.awaitedExecIds().isEmpty()
+                || (verdict.isUnsureRepeat() && state.versions.has(RuleChange.ONLY_SURE_REPEATS_END_DOUBTS))) {
+            return;
+        }
+        if (input instanceof Execution trade && verdict.holds()) {
+            setOthersApart(trade, isOfDropCopy || verdict.outcome() == Outcome.DUPLICATE);
+        }
+        switch (input) {
+            case Report report -> judged(report.id(), report.account(), verdict.outcome());
+            case ExecutionAlias alias -> judged(alias.id(), alias.account(), verdict.outcome());
+            case CashMovement cash when awaitsNumbers() -> judged(cash.id(), cash.account(), verdict.outcome());
+            case Delivery delivery when awaitsNumbers() -> judged(delivery.id(), delivery.account(), verdict.outcome());
+            default -> {}
+        }
+        if (input instanceof Amendment.OfExecution amendment) {
+            judged(amendment, verdict.outcome());
+        }
+    }
+
+    /** A rejected report of another trade can no longer be booked under this identity, so only a dismissal ends its doubt. */
+    private void setOthersApart(Execution booked, boolean byContract) {
+        for (AccountDoubts.Open doubt : doubts.awaiting(booked.id())) {
+            if (isOf(doubt, booked.account())
+                    && figuresOf(doubt) instanceof ReportedFigures figures
+                    && isAnother(figures, booked, byContract)) {
+                close(doubt);
+                state.doubts.raise(doubt.account(), besideAnother(doubt.stored(), figures));
+            }
+        }
+    }
+
+    /** Follows each fill of a batch that met all the rules, and was saved. */
+    public void savedNumber(int source, long sequence, int account) {
+        if (doubts.awaitsNumber(sequence) && awaitsNumbers()) {
+            judged(
+                    new NumberedId(state.names.sources().name(source), sequence),
+                    state.names.accounts().name(account),
+                    Outcome.SAVED);
+        }
+    }
+
+    private boolean awaitsNumbers() {
+        return state.versions.has(RuleChange.REFUSED_NUMBERS_ARE_AWAITED);
+    }
+
+    private boolean isOf(AccountDoubts.Open doubt, String owner) {
+        String account = state.names.accounts().name(doubt.account());
+        return account.isEmpty() || account.equals(owner);
+    }
+
+    /** It may have been made some days after its trade. */
+    private void judged(Amendment.OfExecution amendment, Outcome outcome) {
         ExecutionId id = amendment.id();
         for (int days = 0;
                 days <= ExecutionId.MOST_DAYS_BACK && !doubts.awaitedExecIds().isEmpty();
@@ -115,19 +226,16 @@ public final class Unbooked {
         }
     }
 
-    /** Follows each report or alias that comes as a record. */
+    /** Ends the doubts that wait for this identity, if the outcome shows that it is booked. */
     public void judged(ReportId id, String owner, Outcome outcome) {
         end(doubts.awaiting(id), owner, outcome);
     }
 
     private void end(List<AccountDoubts.Open> awaiting, String owner, Outcome outcome) {
         for (AccountDoubts.Open doubt : awaiting) {
-            String account = state.names.accounts().name(doubt.account());
             boolean isBooked = outcome == Outcome.SAVED
                     || (outcome == Outcome.DUPLICATE && doubt.stored().cause() == Reason.Cause.REJECTED_REPORT);
-            if (isBooked
-                    && doubt.position() < state.progress.position()
-                    && (account.isEmpty() || account.equals(owner))) {
+            if (isBooked && doubt.position() < state.progress.position() && isOf(doubt, owner)) {
                 close(doubt);
             }
         }
@@ -172,6 +280,10 @@ public final class Unbooked {
             return;
         }
         Awaited.Name name = awaited.name();
+        if (awaited.isNumbered()) {
+            keepNumber(name, doubt.account());
+            return;
+        }
         ExecutionId id = idOf(name.source(), awaited.tradeDate(), name.execId(), account, awaited.side());
         if (id == null || id.execId().startsWith(OrderFill.LEGS_OF) || state.reports.get(id) != null) {
             return;
@@ -183,6 +295,15 @@ public final class Unbooked {
             return;
         }
         state.reports.put(id, new Kept.Note(new byte[0]));
+    }
+
+    private void keepNumber(Awaited.Name name, int account) {
+        int source = state.names.sources().id(name.source());
+        if (awaitsNumbers()
+                && source != Names.UNKNOWN
+                && state.identities.judge(source, name.sequence(), DISMISSED) == IdentityMatch.NEW) {
+            state.identities.save(source, name.sequence(), DISMISSED, Original.NO_TIME, account);
+        }
     }
 
     public Verdict dismiss(TermsDismissal dismissal) {

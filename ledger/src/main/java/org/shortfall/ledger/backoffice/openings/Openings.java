@@ -22,6 +22,7 @@ import org.shortfall.ledger.names.FormerNames;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.NotedDoubt;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
@@ -38,6 +39,7 @@ public final class Openings {
     private final DatedNames datedNames;
     private final SuspectFills suspectFills;
     private final AlikeBooks alikeBooks;
+    private final OpeningDividends dividends;
     private final Effects effects;
 
     public Openings(Sections state, Effects effects) {
@@ -49,6 +51,7 @@ public final class Openings {
         datedNames = new DatedNames(state);
         alikeBooks = new AlikeBooks(names.books());
         suspectFills = new SuspectFills(state);
+        dividends = new OpeningDividends(state, effects);
         state.versions.onActivation(
                 RuleChange.STRICT_OPENINGS, () -> effects.toHolders(new BookEffect.StrictOpenings()));
         state.versions.onActivation(
@@ -61,6 +64,12 @@ public final class Openings {
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
     public Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
+        Verdict verdict = judge(account, book, spelling, millionths, price);
+        state.unbookedRows.judgedPosition(account, book, spelling, verdict);
+        return verdict;
+    }
+
+    private Verdict judge(int account, int book, int spelling, long millionths, @Nullable Long price) {
         state.loads.sawOpening(account, book, spelling);
         int instrument = instrumentOf(account, book, spelling, millionths, state.progress.position());
         if (state.instruments.isIndex(instrument)) {
@@ -78,7 +87,7 @@ public final class Openings {
         }
         if (state.history.of(account).isReconciled()) {
             // A statement has given all that the account held, so no row can be new.
-            effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+            leaveToBook(account, instrument, new Judgement.RepeatOrConflict(book, instrument, millionths), List.of());
             return Verdict.SAVED;
         }
         if (isInUnknownShares(account, spelling) && cameBeforeMerger(account, book, spelling, instrument, millionths)) {
@@ -98,7 +107,8 @@ public final class Openings {
                                         Times.toInstant(latestActionNs)));
             } else if (names.instruments().formerOwners.of(spelling).isEmpty()) {
                 // The account was opened before the action, so only a repeat of that file can be taken.
-                effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+                leaveToBook(
+                        account, instrument, new Judgement.RepeatOrConflict(book, instrument, millionths), List.of());
                 return Verdict.SAVED;
             }
         }
@@ -130,7 +140,8 @@ public final class Openings {
                         suspense.like(opening) == null && likeBooks.stream().anyMatch(other -> waitsIn(other, opening));
                 return isCopy ? Verdict.OPENED_IN_A_LIKE_BOOK : suspend(opening, need);
             } else if (suspense.holdsTradeIn(opening)) {
-                effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+                leaveToBook(
+                        account, instrument, new Judgement.RepeatOrConflict(book, instrument, millionths), List.of());
                 return Verdict.SAVED;
             }
             suspense.supersede(opening);
@@ -144,18 +155,31 @@ public final class Openings {
                 || isBuyer(instrument)
                 || !names.instruments().formerOwners.of(spelling).isEmpty()
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
-            effects.judged(
+            leaveToBook(
                     account,
+                    instrument,
                     new Judgement.AddIfFirst(
                             late(state.progress.position(), account, book, spelling, instrument, millionths, price),
-                            likeBooks));
+                            likeBooks),
+                    dividends.onPosition(account, instrument, millionths));
             opened(account, book, instrument);
         } else {
-            effects.opening(account, book, instrument, millionths);
+            if (state.unbookedRows.isOpening(account)) {
+                leaveToBook(account, instrument, new Judgement.Open(book, instrument, millionths), List.of());
+            } else {
+                effects.opening(account, book, instrument, millionths);
+            }
             state.doubts.traded(account, instrument);
         }
         trades.cashIfCurrency(account, book, instrument);
         return Verdict.SAVED;
+    }
+
+    private void leaveToBook(int account, int instrument, Judgement row, List<AccountEffect> ifSaved) {
+        NotedDoubt ifUnbooked = state.unbookedRows.isOpening(account) && state.accounts.isDefined(account)
+                ? state.statedActions.doubt(Reason.Cause.UNBOOKED_OPENING, instrument, 0)
+                : null;
+        effects.judged(account, new Judgement.WithSequel(row, ifSaved, ifUnbooked));
     }
 
     /** Versions before 3 did not record who had opened what with no cut-off. */
@@ -211,6 +235,7 @@ public final class Openings {
                     account,
                     new AccountEffect.PlacedOpening(
                             late(position, account, book, spelling, instrument, millionths, opening.price())));
+            dividends.onPosition(account, instrument, millionths).forEach(effect -> effects.toAccount(account, effect));
             opened(account, book, instrument);
             trades.cashIfCurrency(account, book, instrument);
         }

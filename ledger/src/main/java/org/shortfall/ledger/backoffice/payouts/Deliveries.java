@@ -86,9 +86,16 @@ public final class Deliveries {
         if (state.instruments.isListed(option)) {
             var _ = underlyingTrade(delivery, option);
         }
-        if (state.suspense.isFullFor(delivery.source())
-                && (isChecked() || need(state.progress.position(), delivery) != null)) {
-            return Suspense.FULL;
+        if (state.suspense.isFullFor(delivery.source())) {
+            boolean wouldWait = need(state.progress.position(), delivery) != null;
+            if (state.versions.has(RuleChange.REFUSED_NUMBERS_ARE_AWAITED)) {
+                // One that only passes through for its check may use the reserve.
+                if (wouldWait || state.suspense.isFullForAll()) {
+                    return repeats.refuse(delivery.id(), delivery, Suspense.FULL);
+                }
+            } else if (wouldWait || isChecked()) {
+                return Suspense.FULL;
+            }
         }
         state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs(), account);
         place(state.progress.position(), delivery);

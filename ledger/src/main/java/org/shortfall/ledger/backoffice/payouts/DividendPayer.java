@@ -13,12 +13,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
-import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.HiddenShares;
 import org.shortfall.ledger.backoffice.statements.StatedShares;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -141,6 +142,14 @@ public final class DividendPayer {
         String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
         if (refusal != null) {
             return Verdict.refused(refusal);
+        }
+        if (dividend.amount() < 0 && state.versions.has(RuleChange.TAKE_BACKS_ARE_MATCHED_ONCE)) {
+            Dividend target = new TakeBacks(dividends).targetOf(id, dividend);
+            if (target != null) {
+                dividends.match(dividend, target);
+            } else if (!state.propagation.isTaking()) {
+                return Verdict.refused(TakeBacks.UNCLEAR);
+            }
         }
         dividends.add(new Entry(id, dividend));
         payDue(state.calendar.bodyNs(), marks);
@@ -352,6 +361,12 @@ public final class DividendPayer {
         Objects.requireNonNull(bySplit.get(true)).forEach(this::payInOldShares);
         for (Entry entry : payable) {
             payWhereStatementsLackedIt(entry);
+            new OpeningDividends(state, effects)
+                    .wentEx(
+                            entry.instrument(),
+                            entry.dividend(),
+                            paidNs(entry),
+                            dividends.valued(entry.instrument(), new DividendTotals(List.of(entry.dividend()))));
             if (state.versions.has(RuleChange.PAY_DATES)) {
                 payOnAmendmentsSinceStatements(entry);
             }
@@ -362,6 +377,7 @@ public final class DividendPayer {
             new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
             state.payments.wentEx(entry.instrument(), entry.dividend().exTimeNs());
             new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
+            new HiddenShares(state).wentEx(new Accrual(entry.dividend().exTimeNs(), entry.instrument()));
             if (entry.dividend().amount() < 0) {
                 endDoubtOfType(entry);
             }
@@ -376,8 +392,7 @@ public final class DividendPayer {
         int currency = state.instruments.get(entry.instrument()).terms().currency();
         boolean hasPayDates = state.versions.has(RuleChange.PAY_DATES);
         BookEffect.LackedDividend.Judge judge = hasPayDates
-                ? state.statedActions.judgeOf(
-                        dividend.exTimeNs(), PayDates.payTimeOf(dividend, dividends.paid(entry.instrument())))
+                ? state.statedActions.judgeOf(dividend.exTimeNs(), dividends.payTimeOf(entry.instrument(), dividend))
                 : new BreaksAsDividends(state).judgeOf(dividend.exTimeNs(), currency);
         if (judge == null) {
             return;
@@ -407,8 +422,7 @@ public final class DividendPayer {
         if (!state.cutOffs.coversAny(exTimeNs)) {
             return;
         }
-        long payTimeNs = PayDates.payTimeOf(dividend, dividends.paid(entry.instrument()));
-        long paidNs = payTimeNs == 0 ? exTimeNs + Accrual.LONGEST_NS + 1 : payTimeNs;
+        long paidNs = paidNs(entry);
         BitSet stated = state.statedActions.accounts(account -> state.ownership.owns(account)
                 && state.cutOffs.coversCash(
                         account, state.history.of(account).openedNs() < exTimeNs ? paidNs : exTimeNs));
@@ -420,6 +434,12 @@ public final class DividendPayer {
                         payOnAmendment(entry, amended.trade());
                     }
                 }));
+    }
+
+    /** From when every statement has it. */
+    private long paidNs(Entry entry) {
+        long payTimeNs = dividends.payTimeOf(entry.instrument(), entry.dividend());
+        return payTimeNs == 0 ? entry.dividend().exTimeNs() + Accrual.LONGEST_NS + 1 : payTimeNs;
     }
 
     /** A merger or a split between the trade and the ex time may have changed its shares, so that is flagged. */

@@ -18,6 +18,7 @@ import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.legacy.NearestTakeBacks;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
@@ -47,6 +48,10 @@ public final class Dividends implements Section {
 
     private final Sections state;
     private final Map<NumberedId, Entry> byId = new HashMap<>();
+
+    /** By the identity of a negative amount, that of the dividend which it takes back. */
+    private final Map<NumberedId, NumberedId> takenBack = new HashMap<>();
+
     private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);
     private final NavigableSet<Entry> paid = new TreeSet<>(BY_EX_TIME);
     private final Map<Integer, List<Dividend>> paidByInstrument = new HashMap<>();
@@ -146,6 +151,30 @@ public final class Dividends implements Section {
         return toCome.stream().anyMatch(entry -> entry.instrument == instrument);
     }
 
+    void match(Dividend takeBack, Dividend target) {
+        takenBack.put(takeBack.id(), target.id());
+    }
+
+    @Nullable
+    NumberedId takenBackBy(Dividend row) {
+        return takenBack.get(row.id());
+    }
+
+    /** Zero if it is not known. A row that takes a dividend back has that dividend's. */
+    public long payTimeOf(int instrument, Dividend row) {
+        if (row.amount() >= 0) {
+            return row.payTimeNs();
+        }
+        Entry target = byId.get(takenBackBy(row));
+        return target != null ? target.dividend.payTimeNs() : NearestTakeBacks.payTimeOf(row, paid(instrument));
+    }
+
+    private List<Dividend> withPayTimes(int instrument) {
+        return paid(instrument).stream()
+                .map(row -> row.amount() < 0 ? row.payableAt(payTimeOf(instrument, row)) : row)
+                .toList();
+    }
+
     void add(Entry entry) {
         keep(entry);
         toCome.add(entry);
@@ -197,7 +226,7 @@ public final class Dividends implements Section {
         if (!state.versions.has(RuleChange.PAY_DATES)) {
             return PayDates.NOT_KEPT;
         } else if (payDates == null) {
-            paidByInstrument.forEach((id, all) -> frozenByInstrument.computeIfAbsent(id, _ -> List.copyOf(all)));
+            paidByInstrument.keySet().forEach(id -> frozenByInstrument.computeIfAbsent(id, this::withPayTimes));
             payDates = new PayDates(Map.copyOf(frozenByInstrument));
         }
         return payDates;
@@ -206,7 +235,7 @@ public final class Dividends implements Section {
     /** The same for one instrument, which costs less while dividends are being paid. */
     public PayDates payDatesOf(int instrument) {
         return state.versions.has(RuleChange.PAY_DATES)
-                ? new PayDates(Map.of(instrument, List.copyOf(paid(instrument))))
+                ? new PayDates(Map.of(instrument, withPayTimes(instrument)))
                 : PayDates.NOT_KEPT;
     }
 
@@ -220,7 +249,7 @@ public final class Dividends implements Section {
         Entry entry = new Entry(old.instrument, dividend);
         boolean isPaid = paid.remove(old);
         toCome.remove(old);
-        forget(old);
+        unfile(old);
         keep(entry);
         (isPaid ? paid : toCome).add(entry);
         if (isPaid) {
@@ -254,6 +283,11 @@ public final class Dividends implements Section {
 
     /** For one that was due and can't be paid. */
     void forget(Entry entry) {
+        takenBack.remove(entry.dividend.id());
+        unfile(entry);
+    }
+
+    private void unfile(Entry entry) {
         byId.remove(entry.dividend.id());
         byInstrument.computeIfPresent(entry.instrument, (_, all) -> all.remove(entry) && all.isEmpty() ? null : all);
     }
@@ -278,6 +312,14 @@ public final class Dividends implements Section {
     /** The latest ex time of those that the instrument has paid, or zero. */
     public long latestPaidNs(int instrument) {
         return totalsOf(instrument).latestNs();
+    }
+
+    /** Those with an ex time after the first time and up to the second, latest first. */
+    public Stream<Accrual> wentExBetween(long afterNs, long untilNs) {
+        return paid.descendingSet().stream()
+                .map(entry -> new Accrual(entry.dividend.exTimeNs(), entry.instrument))
+                .dropWhile(each -> each.exTimeNs() > untilNs)
+                .takeWhile(each -> each.exTimeNs() > afterNs);
     }
 
     /** It holds only until the next is paid. */
@@ -336,17 +378,24 @@ public final class Dividends implements Section {
     public Items freeze() {
         List<Entry> all = Stream.concat(paid.stream(), toCome.stream()).toList();
         int paidCount = paid.size();
-        return new Items(
-                all.size(),
-                (out, index) -> out.bool(index < paidCount)
-                        .varint(all.get(index).instrument)
-                        .bytes(Smile.encode(all.get(index).dividend)));
+        Map<NumberedId, NumberedId> targets = Map.copyOf(takenBack);
+        return new Items(all.size(), (out, index) -> {
+            Entry entry = all.get(index);
+            out.bool(index < paidCount).varint(entry.instrument).bytes(Smile.encode(entry.dividend));
+            NumberedId target = targets.get(entry.dividend.id());
+            if (target != null) {
+                out.string(target.source()).varint(target.sequence());
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
         boolean isPaid = item.bool();
         Entry entry = new Entry((int) item.varint(), Smile.decode(item.bytes(), Dividend.class));
+        if (item.remaining() > 0) {
+            takenBack.put(entry.dividend.id(), new NumberedId(item.string(), item.varint()));
+        }
         if (isPaid) {
             keep(entry);
             markPaid(entry);

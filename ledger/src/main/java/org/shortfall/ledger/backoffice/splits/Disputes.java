@@ -266,8 +266,12 @@ public final class Disputes implements Section {
         SortedSet<Long> keys = awaited.computeIfAbsent(id, _ -> new TreeSet<>());
         keys.add(dispute.isCorrection() || keys.size() >= MOST_AWAITED ? UNTIL_CONFIRMED : keyOfBooking(dispute));
         String sort = dispute.sort().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        Phrase latest = Phrase.of(Wording.UNBOOKED_ACTION, sort, dispute.figures());
+        // One confirmation ends them all, so the operator must hear that there are others.
+        boolean hasOthers = state.doubts.isOnInstrument(id, Reason.Cause.DISPUTED_ACTION)
+                && state.versions.has(RuleChange.CONFIRMATIONS_END_NO_LATER_DOUBT);
         state.doubts.raiseOnAllWhoHaveHeld(
-                id, Reason.Cause.DISPUTED_ACTION, Phrase.of(Wording.UNBOOKED_ACTION, sort, dispute.figures()));
+                id, Reason.Cause.DISPUTED_ACTION, hasOthers ? Phrase.of(Wording.AND_EARLIER_ACTIONS, latest) : latest);
         if (dispute.sort() == Sort.SPLIT || dispute.sort() == Sort.SYMBOL_CHANGE) {
             tieOptions(id);
         }

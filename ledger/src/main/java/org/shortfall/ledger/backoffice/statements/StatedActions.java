@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
-import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
@@ -59,7 +58,7 @@ public record StatedActions(Sections state, Effects effects) {
                 exTimeNs,
                 account -> isInTheEvening(exTimeNs, state.history.of(account).openedNs()));
         state.payments.paid(instrument, exTimeNs);
-        long payNs = PayDates.payTimeOf(dividend, state.dividends.paid(instrument));
+        long payNs = state.dividends.payTimeOf(instrument, dividend);
         // A statement books shares at no price, and dates them at its cut-off.
         (state.cutOffs.coversAny(exTimeNs) ? state.recentFills.since(exTimeNs, only) : List.<RecentFills.Trade>of())
                 .stream()

@@ -7,6 +7,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -98,10 +99,23 @@ public final class Statements {
             new StatedTrades(state).closing(account, timeNs);
         }
         state.lateDeliveries.remove(account);
+        // From here on the account counts as having all that the statement has, though no break is booked yet.
+        boolean awaitsBreaks = !cutOff.opening()
+                && state.accounts.isDefined(account)
+                && state.versions.has(RuleChange.STATEMENTS_FLAG_FROM_THEIR_CUT_OFF);
+        if (awaitsBreaks) {
+            state.doubts.end(account, HALF_ADJUSTED.cause(), HALF_ADJUSTED.input());
+            state.doubts.raise(account, HALF_ADJUSTED);
+        }
         state.cutOffs.set(
                 account,
                 new Closed(
-                        Math.max(timeNs, old.tradesNs()), cashNs, state.progress.position(), 0, 0, old.halfAdjusted()));
+                        Math.max(timeNs, old.tradesNs()),
+                        cashNs,
+                        state.progress.position(),
+                        0,
+                        0,
+                        old.halfAdjusted() || awaitsBreaks));
         return Verdict.SAVED;
     }
 
@@ -138,6 +152,7 @@ public final class Statements {
         Verdict verdict = others.apply(dismissal);
         if (verdict.holds()) {
             state.payments.unlabelled.dismissed(account, dismissal.position());
+            state.unbookedRows.dismissed(account);
         }
         if (!verdict.holds() || !state.history.isKept() || !state.accounts.isDefined(account)) {
             return verdict;
@@ -184,6 +199,9 @@ public final class Statements {
         state.statedActions.booked(account, adjustment);
         state.history.booked(account, adjustment);
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
+        adjustment.cash().stream()
+                .filter(line -> line.change().signum() != 0)
+                .forEach(line -> new HiddenShares(state).cashBroke(account, currencyOf(line), adjustment.cutOffNs()));
         List<Accrual> paid = adjustment.paidDividends();
         if (paid != null) {
             effects.toAccount(account, new AccountEffect.AccrualsEnded(paid));
@@ -219,6 +237,11 @@ public final class Statements {
             trades.trade(account, book, instrument, line.change().millionths(), isFuture ? line.price() : 0, cutOffNs);
             state.statedActions.stated(account, instrument, cutOffNs, false);
             new StatedShares(state).changed(account, instrument, cutOffNs);
+            if (cutOffNs == state.history.of(account).openedNs()) {
+                new OpeningDividends(state, effects)
+                        .onPosition(account, instrument, line.change().millionths())
+                        .forEach(effect -> effects.toAccount(account, effect));
+            }
         }
         if (isFuture) {
             new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);

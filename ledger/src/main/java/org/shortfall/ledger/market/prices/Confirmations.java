@@ -1,6 +1,9 @@
 package org.shortfall.ledger.market.prices;
 
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.backoffice.definitions.TermTimes;
@@ -9,6 +12,7 @@ import org.shortfall.ledger.legacy.ConfirmationsByWords;
 import org.shortfall.ledger.market.TrustedMark;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Reason.Cause;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 
@@ -72,6 +76,33 @@ public final class Confirmations {
                 || (state.prices.jumps.table.isSuspect(id) && !state.prices.options.isAboveCeiling(id));
         return state.prices.suspectMarks.confirm(
                 confirmation, isOfJump && carriesPrices() && !state.propagation.isTaking());
+    }
+
+    /** An operator can't have answered for a trouble that arose after the confirmation was given. */
+    void endDoubts(int id, long givenNs) {
+        Set<Cause> answered = Stream.of(Cause.values())
+                .filter(cause ->
+                        cause.isConfirmable() && !state.doubts.onInstruments.hasArisenAfter(id, cause, givenNs))
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (answered.contains(Cause.DISPUTED_ACTION)) {
+            state.lostActions.confirmed(id);
+        }
+        if (answered.remove(Cause.AWAITED_DELIVERY)) {
+            state.prices.lapses.end(id);
+        }
+        if (answered.remove(Cause.LAGGING_OPTION)) {
+            state.prices.lagging.end(id);
+        }
+        if (answered.remove(Cause.CONTRADICTED_RATES)) {
+            state.prices.contradictedRates.confirmed(id);
+        }
+        if (answered.remove(Cause.UNQUOTED_OPTION)) {
+            state.prices.unquoted.confirm(id);
+        }
+        answered.forEach(cause -> state.doubts.endOnInstrument(id, cause));
+        if (answered.contains(Cause.UNADJUSTED_OPTION)) {
+            state.owedTerms.end(id);
+        }
     }
 
     private void trust(int id, long price) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.market.prices;
 
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -102,17 +101,7 @@ public final class SuspectMarks {
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
         } else if (!state.prices.options.confirm(id, confirmation.timeNs()) && !isOfJump) {
-            state.lostActions.confirmed(id);
-            state.prices.lapses.end(id);
-            state.prices.lagging.end(id);
-            state.prices.contradictedRates.confirmed(id);
-            state.prices.unquoted.confirm(id);
-            Arrays.stream(Reason.Cause.values())
-                    .filter(Reason.Cause::canTie)
-                    .forEach(cause -> state.doubts.endOnInstrument(id, cause));
-            state.owedTerms.end(id);
-            state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
-            state.doubts.endOnInstrument(id, Reason.Cause.OLD_TERMS);
+            state.prices.confirmations.endDoubts(id, confirmation.timeNs());
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
         String obstacle = endedNone && !state.propagation.isTaking() ? obstacleToConfirming(id) : null;

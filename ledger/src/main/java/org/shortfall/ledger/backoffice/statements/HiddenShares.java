@@ -1,0 +1,71 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.util.Comparator;
+import org.shortfall.ledger.actions.PayDates;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+
+/**
+ * Shares that came and went between two statements, in trades that nobody sent or by a cash merger, leave only a cash break. If they
+ * were held at an ex time, the account is owed a dividend that its statements lack until the pay date.
+ */
+public record HiddenShares(Sections state) {
+    /** One doubt stands for all the dividends since the last statement. It names the last to be paid, whose pay date ends it. */
+    void cashBroke(int account, int currency, long cutOffNs) {
+        Shown shown = state.history.of(account);
+        if (!applies() || cutOffNs <= shown.openedNs()) {
+            return;
+        }
+        PayDates payDates = state.dividends.payDates();
+        // An opening's cash may have the dividend of shares that were sold before it, which its first statement takes
+        // out.
+        long afterNs =
+                shown.checkedNs() > shown.openedNs() ? shown.checkedNs() : shown.openedNs() - state.dividends.keptNs();
+        state.dividends
+                .wentExBetween(afterNs, cutOffNs)
+                .filter(dividend -> currencyOf(dividend) == currency)
+                .max(Comparator.comparingLong(payDates::paidNs))
+                .filter(dividend -> payDates.mayBeUnpaidAt(dividend, cutOffNs))
+                .ifPresent(dividend ->
+                        state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, dividend));
+    }
+
+    /** Follows each dividend that has gone ex. If it came late, such a break may be booked already. */
+    public void wentEx(Accrual dividend) {
+        if (!applies() || !state.cutOffs.coversAny(dividend.exTimeNs())) {
+            return;
+        }
+        long paidNs = state.dividends.payDatesOf(dividend.instrument()).paidNs(dividend);
+        state
+                .statedActions
+                .accounts(account -> state.accounts.isDefined(account)
+                        && state.ownership.owns(account)
+                        && !state.cutOffs.coversCash(account, paidNs)
+                        && mayHide(state.history.of(account), dividend))
+                .stream()
+                .forEach(
+                        account -> state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, dividend));
+    }
+
+    /** Only the first statement after the ex time counts, but of those before the latest two it is not known which that was. */
+    private boolean mayHide(Shown shown, Accrual dividend) {
+        long exTimeNs = Math.max(dividend.exTimeNs(), shown.openedNs() + 1);
+        return shown.brokenNs() >= exTimeNs
+                && shown.cashBreaksSince(exTimeNs, currencyOf(dividend)).stream()
+                        .anyMatch(found -> shown.checkedNs() < exTimeNs || found.cutOffNs() <= shown.checkedNs());
+    }
+
+    private int currencyOf(Accrual dividend) {
+        return state.instruments
+                .get(state.names.instruments().survivor(dividend.instrument()))
+                .terms()
+                .currency();
+    }
+
+    private boolean applies() {
+        return state.versions.has(RuleChange.CASH_BREAKS_MAY_HIDE_DIVIDENDS);
+    }
+}

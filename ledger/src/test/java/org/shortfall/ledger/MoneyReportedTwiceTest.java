@@ -1,0 +1,199 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.BOOKED_TWICE;
+import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
+import static org.shortfall.model.Reason.Cause.DIVIDEND_IN_OPENING;
+import static org.shortfall.model.Reason.Cause.DIVIDEND_ON_STATED_SHARES;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Reason;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfCash;
+import org.shortfall.model.Times;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.service.Inventory;
+
+/** However an amount is reported, it is booked once or its account is flagged. X goes ex at hour 20, and it is now hour 500. */
+class MoneyReportedTwiceTest {
+    private static final long HOUR = 3600 * Times.NS_PER_S;
+
+    private Desk desk = newDesk(Version.CURRENT);
+    private long sequence;
+
+    private static Desk newDesk(Version version) {
+        Desk desk = new Desk(version, stock("X", 60));
+        desk.clock(500 * 3600);
+        return desk;
+    }
+
+    /** The custodian credits the dividend that stands on its pay date, and the account is owed just that one throughout. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aDividendCountsOnceHoweverOftenItIsCorrected(int seed) {
+        Random random = new Random(seed);
+        open(1, 0, 100);
+        for (long hour = 30; hour < 400; hour += 50) {
+            long amount = 1 + random.nextInt(2);
+            long payHour = 25 + 50L * random.nextInt(9);
+            assertThat(desk.send(dividend(amount).payableAt(payHour * HOUR))).isEqualTo(SAVED);
+            assertThat(reconcile(hour, payHour <= hour ? 100 * amount : 0))
+                    .isEqualByComparingTo(BigDecimal.valueOf(100 * amount));
+            desk.restart();
+            assertThat(desk.send(dividend(-amount))).isEqualTo(SAVED);
+        }
+    }
+
+    @Test
+    void aTakeBackThatFitsTwoPayDatesFlagsUntilItStatesOne() {
+        open(1, 0, 100);
+        desk.rig.apply(dividend(2).payableAt(100 * HOUR), dividend(3).payableAt(200 * HOUR));
+        assertThat(desk.refusal(dividend(-1))).contains("give the pay_date");
+        assertThat(causes()).containsExactly(DISPUTED_ACTION);
+        assertThat(desk.send(dividend(-1).payableAt(200 * HOUR))).isEqualTo(SAVED);
+        assertThat(reconcile(150, 200)).isEqualByComparingTo("400");
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
+    void aDividendThatVersion6TookBackIsNotTakenBackAgain() {
+        desk = newDesk(Version.V6);
+        open(1, 0, 100);
+        desk.rig.apply(
+                dividend(1).payableAt(50 * HOUR), dividend(-1), dividend(1).payableAt(200 * HOUR));
+        desk.restart();
+        desk.rig.apply(new Activation(Version.V7));
+        desk.rig.apply(dividend(-1), dividend(1).payableAt(300 * HOUR));
+        assertThat(reconcile(100, 0)).isEqualByComparingTo("100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, true", "100, 100, false", "-100, -100, true", "100, 0, true", "-100, 0, false"})
+    void anOpeningBeforeAPayDateHasItsDividendFromTheFirstStatementOn(long shares, long cash, boolean isDividendFirst) {
+        List<Runnable> steps =
+                List.of(() -> desk.send(dividend(1).payableAt(100 * HOUR)), () -> open(30, cash, shares));
+        (isDividendFirst ? steps : steps.reversed()).forEach(Runnable::run);
+        assertThat(causes()).containsExactly(DIVIDEND_IN_OPENING);
+
+        assertThat(reconcile(50, 0)).isEqualByComparingTo(BigDecimal.valueOf(shares));
+        assertThat(causes()).contains(DIVIDEND_IN_OPENING);
+        assertThat(reconcile(100, shares)).isEqualByComparingTo(BigDecimal.valueOf(shares));
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
+    void theFirstStatementMayTakeOutTheDividendOfSharesSoldBeforeTheOpening() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 100, 0);
+        reconcile(50, 0);
+        assertThat(causes()).containsExactly(DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "an opening that lacks the dividend of shares sold before it looks like that of an account that never held them",
+            withExceptions = AssertionError.class)
+    void anOpeningThatLacksThatDividendIsFlagged() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 0, 0);
+        assertThat(causes()).isNotEmpty();
+    }
+
+    /** Nobody sent A's purchase of 100 X, so its statements show only what that and the settlement did to its cash. */
+    @ParameterizedTest
+    @CsvSource({
+        "dividend settlement break, true",
+        "dividend break settlement, true",
+        "break dividend, true",
+        "break agreement dividend, true",
+        "dividend agreement, false",
+        "dividend agreement break, false",
+        "agreement break dividend, false"
+    })
+    void aCashBreakMayHideSharesThatEarnedADividend(String steps, boolean isFlagged) {
+        open(1, 0, 0);
+        long hour = 40;
+        long balance = 0;
+        for (String step : steps.split(" ", -1)) {
+            balance -= step.equals("break") ? 100 : 0;
+            switch (step) {
+                case "dividend" -> desk.send(dividend(1).payableAt(100 * HOUR));
+                case "settlement" -> desk.send(new Expiry("X", 59 * ONE));
+                default -> reconcile(hour++, balance);
+            }
+        }
+        assertThat(causes()).isEqualTo(isFlagged ? List.of(DIVIDEND_ON_STATED_SHARES) : List.of());
+        assertThat(reconcile(100, 0)).isZero();
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
+    void anEveningTradeWhoseFirstDateIsDroppedIsKnownOrFlagged() {
+        desk.send(account("A", 0));
+        desk.rig.apply(evening("KNOWN", 10), evening("KNOWN", 11), evening("FORGOTTEN", 10));
+        for (int day = 12; day <= 17; day++) {
+            desk.send(new Execution(Executions.id("D").onDay(day), "", "X", 1, 60 * ONE, (24L * day + 15) * HOUR));
+        }
+        desk.restart();
+        assertSoftly(softly -> {
+            softly.assertThat(desk.send(evening("KNOWN", 11))).isEqualTo(DUPLICATE);
+            desk.send(evening("FORGOTTEN", 11));
+            softly.assertThat(causes()).containsExactly(BOOKED_TWICE);
+            softly.assertThat(desk.refusal(new ExecutionBust(Executions.id("B").onDay(11), "KNOWN")))
+                    .contains("too old");
+        });
+    }
+
+    private static Execution evening(String execId, long day) {
+        return new Execution(Executions.id(execId).onDay(day), "", "X", 5, 60 * ONE, (24 * 10 + 23) * HOUR);
+    }
+
+    private Dividend dividend(long amount) {
+        return new Dividend("d", ++sequence, "X", amount * ONE, 20 * HOUR).asRegular();
+    }
+
+    private void open(long hour, long cash, long shares) {
+        desk.rig.apply(
+                CutOff.ofOpening("A", hour * HOUR), account("A", cash), new OpeningPosition("A", "", "X", shares));
+    }
+
+    /** Books a statement with this balance, and returns the cash that margin then counts. */
+    private BigDecimal reconcile(long hour, long balance) {
+        desk.send(new CutOff("A", hour * HOUR, true));
+        FrozenHoldings frozen = desk.rig.await(done -> desk.rig.ledger.frozenHoldings(List.of("A"), hour * HOUR, done));
+        Inventory inventory = frozen.inventory((empty, _) -> empty.get());
+        BigDecimal change = BigDecimal.valueOf(balance)
+                .subtract(inventory.open(inventory.accounts().getFirst()).cash().getOrDefault("USD", BigDecimal.ZERO));
+        long position = inventory.tag().position();
+        List<OfCash> lines = change.signum() == 0 ? List.of() : List.of(new OfCash("USD", change));
+        assertThat(desk.send(new StatementAdjustment(
+                        "A", hour * HOUR, position, position, 0, true, List.of(), lines, "ann", "the statement")))
+                .isEqualTo(SAVED);
+        return desk.cash("A");
+    }
+
+    private List<Reason.Cause> causes() {
+        return desk.causesAfterRestart("A");
+    }
+}
