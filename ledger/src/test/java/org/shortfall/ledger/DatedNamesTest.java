@@ -30,6 +30,7 @@ import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Carried;
 
 /** No input under a merged stock's name, or under a reused ticker, reaches the other company. */
 class DatedNamesTest {
@@ -227,6 +228,39 @@ class DatedNamesTest {
                 .contains("ELM-OLD");
         assertThat(desk.refusal(new PriceRelease("ELM", "kim", "open", 50 * SECOND)))
                 .contains("ELM-OLD");
+    }
+
+    @Test
+    void aDividendThatCameBeforeItsTickerChangedHandsFlagsBothStocks() {
+        firm.stocks(30, "ELM", "LISTING");
+        desk.fill("A", "ELM", 100, "30", 5);
+        desk.fill("B", "LISTING", 100, "30", 5);
+
+        firm.save(rename("ELM", "ELM-OLD", 100), dividend(1, "ELM", 300), rename("LISTING", "ELM", 200));
+
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.LATE_SPLIT);
+        assertThat(firm.flags("B")).containsExactly(Reason.Cause.LATE_SPLIT);
+    }
+
+    @Test
+    void aSettlementFromAShardThatHasLostTheReuseIsOfTheFirstOwner() {
+        firm.stocks(100, "ELM");
+        firm.save(new Expiry("ELM", price("100")));
+        reuse(20);
+        desk.fill("A", "ELM", 100, "20", 900);
+
+        desk.rig.apply(new Carried(
+                2,
+                1,
+                0,
+                Version.CURRENT,
+                StockDesk.NOW * 1_000_000,
+                List.of(new Expiry("ELM", price("100"))),
+                List.of()));
+
+        firm.assertUnflagged("A", "ELM", 100, -2000);
+        firm.save(new Expiry("ELM", price("20")));
+        firm.assertUnflagged("A", "ELM", 0, 0);
     }
 
     private void reuse(long price) {

@@ -14,9 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
@@ -146,6 +148,35 @@ class JoinsTest {
         old.save(schedule(500, "INSTRUMENT OLD 0.8"));
 
         old.assertRequirement("A", 8000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepeatWithTheOtherTypeIsAConflict(boolean wasRename) {
+        firm.stocks(50, "OLD", "NEW");
+        desk.fill("A", "OLD", 100, "50", 10);
+        Input merger = StockDesk.merger("OLD", "NEW", 100);
+        firm.save(wasRename ? RENAME : merger);
+
+        assertThat(desk.send(wasRename ? RENAME : merger)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.send(wasRename ? merger : RENAME)).isEqualTo(Outcome.CONFLICT);
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A rename with no type that follows a split is taken for a merger at that ratio",
+            withExceptions = AssertionError.class)
+    void aRenameWithNoTypeThatFollowsASplitIsRightOrFlagged() {
+        firm.stocks(100, "OLD");
+        firm.stocks(50, "NEW");
+        firm.save(split(1, "OLD", 2, 1, 50), new SymbolChange("OLD", "NEW", 100 * SECOND));
+        firm.cutOff("A", 10);
+        firm.save(opening("A", "NEW", 100));
+        firm.complete("A");
+
+        assertThat(desk.quantity("A", "NEW") == 200 || !firm.flags("A").isEmpty())
+                .isTrue();
     }
 
     @Test

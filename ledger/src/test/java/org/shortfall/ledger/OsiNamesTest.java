@@ -3,18 +3,26 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.OsiNames;
 import org.shortfall.model.rows.RowKind;
 
 /** A sender finds an option that has a name of the firm's own by its OSI symbol, from what a shard tells of its instruments. */
 class OsiNamesTest {
+    private static final String REPORT = "source=drop trade_date=1970-01-01 account=A side=buy ";
     private static final long DAY = 86_400;
     private static final String PUT = "ELM   710115P00040000";
 
@@ -83,6 +91,57 @@ class OsiNamesTest {
 
         assertThat(then.symbolOf("ELM")).isEqualTo("ELM");
         assertThat(OsiNames.resolve(PUT, then)).isEqualTo(PUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ELM   710115P00040000", "ELM-P40"})
+    void whatWaitsUnderASymbolIsBookedOnceItsOptionIsDefined(String name) {
+        String early = PUT.replace(" ", "");
+        firm.stocks(100, "ELM");
+        firm.save(fill(early), execution(early), StockDesk.opening("B", early, 3));
+
+        firm.save(put(name));
+        firm.restart();
+
+        assertThat(List.of(fill(name), execution(name), fill(early), execution(early), StockDesk.opening("B", name, 3)))
+                .allMatch(input -> firm.desk.send(input) == Outcome.DUPLICATE);
+        firm.assertUnflagged("A", name, 7, -700);
+        assertThat(firm.desk.quantity("B", name)).isEqualTo(3);
+        firm.save(
+                new FillBust("oms", 2, fill(name)),
+                Rows.of(
+                        RowKind.EXECUTION_CORRECTIONS,
+                        REPORT + "exec_id=E2 ref_exec_id=E1 quantity=1 price=1 time=20"));
+        firm.assertUnflagged("A", name, 1, -100);
+    }
+
+    @Test
+    void aCloseUnderAnOptionsNewSymbolFlagsNobodyAfterALateSplit() {
+        firm.stocks(100, "ELM");
+        firm.save(put(PUT), fill(PUT));
+        firm.desk.tick(PUT, "1", 10);
+        firm.save(StockDesk.split(1, "ELM", 2, 1, 100));
+
+        firm.desk.tick("ELM   710115P00020000", "0.5", 500);
+        firm.desk.clock(StockDesk.NOW + 5);
+
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    private static Input put(String name) {
+        return ((InstrumentChange) Rows.terms("P kind=put underlying=ELM strike=40 price=1 expiry=2071-01-15"))
+                .applyTo(null, _ -> null)
+                .named(name);
+    }
+
+    private static Fill fill(String option) {
+        return new Fill("oms", 1, "A", "", option, 5, Desk.price("1"), 10 * Desk.SECOND);
+    }
+
+    private static Input execution(String option) {
+        Trade trade =
+                (Trade) Rows.of(RowKind.EXECUTIONS, REPORT + "exec_id=E1 instrument=X quantity=2 price=1 time=10");
+        return trade.corrected(option, trade.exactQuantity(), trade.price());
     }
 
     private void splitOnTheThird() {

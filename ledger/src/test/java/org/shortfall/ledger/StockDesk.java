@@ -9,11 +9,13 @@ import static org.shortfall.model.Outcome.SAVED;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
+import org.shortfall.model.Account;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.HouseRates;
 import org.shortfall.model.Input;
 import org.shortfall.model.LoadNotice;
+import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Schedule;
@@ -34,7 +36,10 @@ final class StockDesk {
     }
 
     StockDesk(Version version) {
-        desk = new Desk(version, Inputs.account("A", 0), Inputs.account("B", 0));
+        desk = new Desk(
+                version,
+                new Account("A", Method.RULES, BigDecimal.ZERO),
+                new Account("B", Method.RULES, BigDecimal.ZERO));
         desk.clock(NOW);
     }
 

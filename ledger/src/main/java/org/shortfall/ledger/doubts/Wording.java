@@ -180,6 +180,8 @@ public enum Wording {
     BEFORE_JOINING(
             "it is from before two stocks were joined: if they were two companies, reconcile the holders; then confirm it"),
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
+    ACTION_BEFORE_HANDOVER(
+            "a split, dividend or override may have reached the former owner of the name %s: put both stocks right, then confirm each"),
     JOINED_IN_DOUBT("it has been joined with another name that was in doubt: %s"),
     JOINED_AFTER_ACTION("shares that were held as %s may lack a split or dividend that came under its other name"),
     HELD_AFTER_MERGER("a quantity of %s from after its merger may be in either stock's shares"),

@@ -240,6 +240,20 @@ public sealed interface BookEffect extends Effect {
         }
     }
 
+    /** Precedes a merger that comes in the middle of these accounts' openings, whose rows for the buyer may be still to come. */
+    record ReservedLots(int target, int buyer, BitSet accounts) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            BitSet only = new BitSet();
+            only.set(target);
+            for (Book.Holder holder : book.holders(only)) {
+                if (accounts.get(holder.account())) {
+                    LateOpening.reserve(book, holder.account(), holder.lot().book(), buyer);
+                }
+            }
+        }
+    }
+
     /** Moves every lot of a stock to its buyer. */
     record Merger(int from, int into) implements BookEffect {
         @Override

@@ -1,9 +1,12 @@
 package org.shortfall.model.naming;
 
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Times;
@@ -57,6 +60,26 @@ public final class OsiNames {
                     "the contract was %s early on %s and %s late that day: give the name under which it is defined, or leave instrument empty"
                             .formatted(first, date, last));
         }
+    }
+
+    /** The usual OSI symbols, padded and not, by which {@link #resolve} finds this option. */
+    public static List<String> symbolsOf(Instrument option, Instrument underlying) {
+        OsiSymbol own = OsiSymbol.parse(option.instrument());
+        LocalDate expiry = option.expiry();
+        String padded = expiry == null
+                ? null
+                : Symbols.osi(
+                        own == null ? underlying.instrument() : own.root().strip(),
+                        expiry,
+                        option.kind(),
+                        option.strike());
+        Directory both = Directory.of(List.of(option, underlying));
+        return padded == null
+                ? List.of()
+                : Stream.of(padded, padded.replace(" ", ""))
+                        .distinct()
+                        .filter(symbol -> resolve(symbol, both).equals(option.instrument()))
+                        .toList();
     }
 
     /** The name under which the option is defined. A name that fits no one option is kept, so its trade waits in suspense. */

@@ -51,14 +51,20 @@ record NamedMarket<M extends ListedMarket>(M market, NameTables names) {
 
     /** Symbols are nearly always in capitals, and are seldom typed so. A name that is known as it was typed wins. */
     static int idOf(String typed, NameTables names) {
-        int id = names.instruments().id(typed);
-        return id == Names.UNKNOWN ? names.instruments().id(typed.toUpperCase(Locale.ROOT)) : id;
+        return names.instruments().id(spelt(typed, names));
+    }
+
+    private static String spelt(String typed, NameTables names) {
+        return names.instruments().id(typed) == Names.UNKNOWN ? typed.toUpperCase(Locale.ROOT) : typed;
     }
 
     int listed(String name) {
         int id = idOf(name, names);
         if (!market.isListed(id)) {
             throw new InvalidInputException("there is no instrument " + name);
+        } else if (names.instruments().isOfBoughtStock(spelt(name, names))) {
+            throw new InvalidInputException("%1$s has been merged into %2$s. If that is meant, name %2$s"
+                    .formatted(name, names.instruments().name(id)));
         } else if (!market.canValue(id)) {
             throw new InvalidInputException("the underlying or the currency of " + name + " is not defined yet");
         }

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Settlement;
@@ -92,25 +93,27 @@ public record DatedNames(Sections state) {
     private LatestTerms.Taken takeExpiry(Expiry expiry, Function<Input, LatestTerms.Taken> apply) {
         String name = expiry.instrument();
         int present = names().id(name);
-        if (!state.instruments.isListed(present) || isSettledAt(present, expiry.price())) {
+        if (!state.instruments.isListed(present) || formerOwners(name).isEmpty()) {
             return apply.apply(expiry);
         }
         long mark = state.adjustments.markInForce(present);
-        for (FormerNames.Former span :
-                names().formerOwners.of(names().spellings().id(name))) {
-            int former = names().survivor(span.instrument());
-            if (!span.isKept()
-                    || former == present
-                    || !state.instruments.isListed(former)
-                    || names().isOfBoughtStock(name, span.untilNs() - 1)) {
-                continue;
-            }
+        boolean isOwnRepeat = isSettledAt(present, expiry.price());
+        String ownName = names().namesOf(present).stream()
+                .filter(other -> formerOwners(other).isEmpty() && !names().isOfBoughtStock(other))
+                .findFirst()
+                .orElse(null);
+        if (isOwnRepeat) {
+            return ownName == null
+                    ? new LatestTerms.Taken(expiry, Verdict.superseded(name + " has been settled at that price"))
+                    : apply.apply(expiry.of(ownName));
+        }
+        for (int former : formerOwners(name)) {
             boolean isRepeat = isSettledAt(former, expiry.price());
             if (isRepeat && Math.abs(expiry.price() - mark) > Math.abs(mark) / DEAL_SPREADS_IN_MARK) {
                 return apply.apply(expiry.of(names().name(former)));
-            } else if (isRepeat || isPlausible(former, expiry.price())) {
+            } else if (isRepeat || ownName == null || isPlausible(former, expiry.price())) {
                 state.disputes.mayBeOf(present, expiry);
-                if (!isRepeat) {
+                if (!isRepeat && isPlausible(former, expiry.price())) {
                     state.disputes.mayBeOf(former, expiry);
                 }
                 return new LatestTerms.Taken(
@@ -120,7 +123,29 @@ public record DatedNames(Sections state) {
                                         .formatted(name, names().name(former))));
             }
         }
-        return apply.apply(expiry);
+        return apply.apply(expiry.of(Objects.requireNonNull(ownName)));
+    }
+
+    /**
+     * The deciding shard settles an instrument only under a name that it has not seen change hands. If this shard has, the other has lost that
+     * in a recovery, and means the name's first owner.
+     */
+    public Input asDecided(Input carried) {
+        return carried instanceof Expiry expiry
+                        && isInForce()
+                        && state.propagation.wasDecidedWith(RuleChange.NAMES_KEEP_THEIR_COMPANY)
+                        && !formerOwners(expiry.instrument()).isEmpty()
+                ? expiry.of(names().name(formerOwners(expiry.instrument()).getFirst()))
+                : carried;
+    }
+
+    /** The other instruments that have handed this name on, oldest first. */
+    private List<Integer> formerOwners(String name) {
+        return names().formerOwners.of(names().spellings().id(name)).stream()
+                .filter(span -> span.isKept() && !names().isOfBoughtStock(name, span.untilNs() - 1))
+                .map(span -> names().survivor(span.instrument()))
+                .filter(former -> former != names().id(name) && state.instruments.isListed(former))
+                .toList();
     }
 
     private boolean isSettledAt(int id, long price) {

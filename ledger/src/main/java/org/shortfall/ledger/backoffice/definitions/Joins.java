@@ -2,11 +2,13 @@ package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.openings.OpeningStages;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -99,12 +101,15 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
 
     /** Only the books know who opened with an instrument, so each such account gets a doubt of its own, which its next statement ends. */
     private void doubtOpeners(int held, int survivor, LongPredicate when) {
-        BitSet chosen = new BitSet();
-        IntStream.range(0, state.names.accounts().size())
-                .filter(account -> when.test(state.undated.openedNs(account)))
-                .forEach(chosen::set);
+        BitSet chosen = accounts(account -> when.test(state.undated.openedNs(account)));
         effects.toHolders(new BookEffect.DoubtedOpeners(
                 held, chosen, state.statedActions.doubt(Reason.Cause.UNCLEAR_ORDER, survivor, state.arrivals.nowNs())));
+    }
+
+    private BitSet accounts(IntPredicate test) {
+        BitSet chosen = new BitSet();
+        IntStream.range(0, state.names.accounts().size()).filter(test).forEach(chosen::set);
+        return chosen;
     }
 
     void mergeAdjusted(int defined, int option) {
@@ -173,6 +178,13 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
         }
         if (new DatedNames(state).isInUnknownShares(names().spellings().id(symbol), Long.MAX_VALUE)) {
             doubtQuantitiesSince(target, buyer, Math.max(untilNs, state.arrivals.absorbedNs(target)));
+        }
+        if (!isRename && state.versions.has(RuleChange.NAMES_KEEP_THEIR_COMPANY)) {
+            effects.toHolders(new BookEffect.ReservedLots(
+                    target,
+                    buyer,
+                    accounts(account -> state.openingStages.stages.get(account) == OpeningStages.Stage.LOADING
+                            && state.cutOffs.of(account).tradesNs() != 0)));
         }
         state.splitAgreement.rename(symbol, names().name(buyer));
         state.calendar.merged(target, buyer);

@@ -147,6 +147,13 @@ public final class Dividends implements Section {
                 instrument, owed, paidOn(instrument), millionths, timeNs, state.history.isKept());
     }
 
+    /** Whether the instrument has a dividend from this time on that was sent under this name. */
+    public boolean anyStandsAs(int instrument, String name, long fromNs) {
+        return of(instrument).stream()
+                .map(Entry::dividend)
+                .anyMatch(it -> it.instrument().equals(name) && it.exTimeNs() >= fromNs && stands(instrument, it));
+    }
+
     public boolean anyToComeOf(int instrument) {
         return toCome.stream().anyMatch(entry -> entry.instrument == instrument);
     }

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
+import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
@@ -37,7 +38,7 @@ public record OwnShares(Sections state, long acceptedNs) {
         try {
             Input named = state.names.instruments().formerOwners.isEmpty() && !state.splitAgreement.mayBeAhead()
                     ? sent
-                    : withOwnName(sent);
+                    : withOwnName(new DatedNames(state).asDecided(sent));
             int id = FirmOrder.instrumentOf(named)
                     .map(state.names.instruments()::id)
                     .orElse(Names.UNKNOWN);

@@ -58,6 +58,19 @@ public final class RenamedQuotes implements Section {
                         state.instruments.latestTick(instrument).timeNs()));
     }
 
+    /** The instrument's latest price came as a record, whose name the shard has read at the price's own time. */
+    void pricedByName(int instrument) {
+        Watch watch = watches.get(instrument);
+        if (watch != null) {
+            watches.put(
+                    instrument,
+                    new Watch(watch.name, watch.fromNs, watch.toNs, state.instruments.latestTickNs(instrument)));
+            if (state.doubts.onInstruments.has(instrument, CAUSE, Wording.QUOTED_AT_RENAMING)) {
+                state.doubts.endOnInstrument(instrument, CAUSE);
+            }
+        }
+    }
+
     void afterEpoch() {
         if (!watches.isEmpty()) {
             List.copyOf(watches.keySet()).forEach(this::judge);
