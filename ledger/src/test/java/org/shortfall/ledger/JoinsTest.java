@@ -180,7 +180,7 @@ class JoinsTest {
     }
 
     @Test
-    void aClasssRowFollowsAnAlias() {
+    void theRowOfAClassFollowsAnAlias() {
         firm.save(
                 Rows.terms("SPY kind=stock price=100 class=SPX"),
                 schedule(10, "CLASS SPX 0.6"),
