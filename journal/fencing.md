@@ -31,7 +31,7 @@ Two flaws in the first design were found by the checkers:
 
 What is left: if the old machine starts its node again, that is a new boot, and it displaces the replacement. [The review](#review) made its disk count as damaged.
 And if a site has been dark since before the replacement, and the partner's disk is lost too, no disk knows of the replacement, so the old process can vouch for the partner's empty disk.
-The model does not let the old process lead or vouch. `ReplacedMachineTest` covers the vouching.
+[A member counts for what it holds](what-a-member-holds.md) narrows both cases.
 
 ## Two recoveries that draw the same era
 

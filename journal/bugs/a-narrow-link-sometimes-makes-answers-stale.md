@@ -1,4 +1,4 @@
-# A flood over a narrow link sometimes makes answers stale (two causes fixed, one open)
+# A flood over a narrow link sometimes makes answers stale
 
 - **Found by:** A developer (a model), when an unrelated change shifted the simulator's random numbers.
 - **How it showed:** `FlowControlTest.aShardGoesAtThePaceOfANarrowLink` had one or two answers that were rightly flagged stale. Release 0.5.0 fails it on 6 of the seeds 1 to 120.
@@ -9,5 +9,6 @@
   A follower now goes on reporting for 125 ms.
 - **Result:** With the first fix 4 of 200 seeds failed, and with both 2 of 240.
 - **Tried and dropped:** Resending at every report that messages may have been lost. When the link has kept its queue, that sends the whole queue twice: 13 of 120 seeds failed, with up to 25 stale answers.
-- **Still open:** In both remaining seeds one message is lost in the middle of the flood, and its repair waits behind about 100 ms of entries. Sending repairs ahead of that queue, or a narrower window for a follower, may end it. Neither was tried.
-- **Test:** `NarrowLinkTest`. Its case with lost messages is expected to fail.
+- **Third cause:** In both remaining seeds one message was lost in the middle of the flood, and its repair waited behind about 100 ms of entries.
+  A repair of up to 118 kB now goes as urgent messages. With 1% of messages lost, the seeds 1 to 200 then passed. A larger repair, or an entry over 59 kB, still queues.
+- **Test:** `NarrowLinkTest`.

@@ -71,7 +71,10 @@ final class FencingOfNine extends Fencing {
             confirmed[peer] = said.synced() ? said.latest(self) : confirmed[peer];
             peerStates.put(peer, new FloorReport(hello.trust(), said.mode()));
             peerStates.keySet().removeIf(each -> !isConfirmedBy(each));
-            if (!owesStep() && quorum.givesFloorAmongNine(self, peerStates)) {
+            // Empty disks would give out again the numbers that a backup or a surviving site has fenced off.
+            boolean hasSoundDisk = standing.trust() != Trust.DAMAGED
+                    || peerStates.values().stream().anyMatch(state -> state.trust() != Trust.DAMAGED);
+            if (!owesStep() && hasSoundDisk && quorum.givesFloorAmongNine(self, peerStates)) {
                 isSettled = true;
                 save();
             }

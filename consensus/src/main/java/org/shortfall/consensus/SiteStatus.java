@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Says in words what one of nine voters lacks for a majority. */
 record SiteStatus(Voter voter, SiteVoting sites) {
+    private static final String TOO_FEW_SOUND =
+            "an operator: fewer than five running voters have sound disks, so saved entries may be lost";
     private static final String OVERRIDE =
             "an operator who is sure that no disk at a site is an old copy, and that any site which it paired with and can't reach"
                     + " has stopped, can attest that site's node";
@@ -37,6 +39,10 @@ record SiteStatus(Voter voter, SiteVoting sites) {
     }
 
     String whyNoFloor() {
+        Map<Integer, Trust> heard = voter.trustsOf(Link::audible);
+        if (voter.quorum().isMajority(Collections.frequency(heard.values(), Trust.DAMAGED))) {
+            return TOO_FEW_SOUND;
+        }
         return voter.namesOf(link -> !link.audible())
                 + ": after a start this node must hear from five voters that are verified or at other sites; "
                 + OVERRIDE;
@@ -64,7 +70,7 @@ record SiteStatus(Voter voter, SiteVoting sites) {
         } else if (!voter.quorum().isMajority(heard.size())) {
             return silent + ": an election takes five of the nine voters";
         } else if (!voter.quorum().isMajority(heard.size() - Collections.frequency(heard.values(), Trust.DAMAGED))) {
-            return "an operator: fewer than five running voters have sound disks, so saved entries may be lost";
+            return TOO_FEW_SOUND;
         } else if (!sites.claim().isOverridden()
                 && !voter.quorum()
                         .isMajority(member ->

@@ -9,6 +9,7 @@ import static org.shortfall.consensus.Timeline.MS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is put back to an image of its memory and disk. Its process is the same boot, still verified, and lacks what it acknowledged since. */
 class MemoryImageTest {
@@ -27,6 +28,26 @@ class MemoryImageTest {
         assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
         cluster.start(A);
         cluster.awaitHealthy();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No running process has seen it further on, so it looks like one that was paused",
+            withExceptions = AssertionError.class)
+    void norOneThatHasBeenCutOffSinceTheImage() {
+        SimCluster cluster = started(3);
+        cluster.network.isolate(C);
+        MemoryImage image = cluster.node(B).image();
+        cluster.acceptsWrites();
+
+        cluster.crash(A);
+        cluster.checker.allowsLoss = true;
+        cluster.runMs(100);
+        image.restore();
+        cluster.network.heal();
+        cluster.runMs(2000);
+
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
     @ParameterizedTest

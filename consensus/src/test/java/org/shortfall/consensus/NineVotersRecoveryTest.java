@@ -162,6 +162,33 @@ class NineVotersRecoveryTest {
         });
     }
 
+    @Test
+    void emptyVotersThatStartBeforeTheBackupAreNotTakenForReplacedOnes() {
+        Seeds.run(10, seed -> {
+            SimCluster cluster = started(seed);
+            for (int restarted : new int[] {A, B, A, B}) {
+                cluster.restart(restarted);
+                cluster.awaitHealthy();
+            }
+            long saved = cluster.node(C).appliedIndex;
+            cluster.runMs(200);
+            cluster.crash(ALL);
+            cluster.checker.allowsLoss = true;
+            IntStream.of(ALL).filter(id -> id != C).forEach(id -> cluster.restartWith(id, SimDisk.empty()));
+            cluster.runMs(2000);
+            cluster.disks[C].found = DiskState.DAMAGED;
+            cluster.start(C);
+            cluster.runMs(1000);
+            assertThat(cluster.status(C).waitingFor()).contains("an operator", "may be lost");
+
+            attest(cluster, C);
+            attest(cluster, B);
+
+            awaitAllVerified(cluster);
+            assertThat(cluster.sequencer(A).lastIndex()).isGreaterThan(saved);
+        });
+    }
+
     /** The two overrides make five empty voters verified, which would be a majority. */
     @Test
     void aRecoveryFromOneReplicasBackupWaitsForThatReplica() {

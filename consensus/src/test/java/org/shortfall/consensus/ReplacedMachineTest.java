@@ -186,6 +186,20 @@ class ReplacedMachineTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "While its replacement is not heard, it looks like a sole machine that was restored from an image",
+            withExceptions = AssertionError.class)
+    void itsNextBootDoesNotDisplaceAReplacementThatIsBrieflyOutOfTouch() {
+        SimDisk outdated = replaceAAndSaveWithoutC();
+        cluster.network.heal();
+        SimNode replacement = cluster.replace(A, outdated);
+        cluster.runMs(2000);
+        cluster.wake(replacement);
+        cluster.runMs(1000);
+        assertThat(replacement.isReplaced).isFalse();
+    }
+
+    @Test
     void aReplacementWaitsUntilBothPeersHaveSyncedItsNumber() {
         cluster.started();
         cluster.node(C).stallDisk(2000 * MS);

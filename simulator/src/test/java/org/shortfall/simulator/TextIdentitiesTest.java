@@ -34,6 +34,46 @@ class TextIdentitiesTest {
         });
     }
 
+    /** One node runs alone, perhaps with full or absent witnesses. Its peers return, and at some moment any site loses all three disks. */
+    @Test
+    void amongNineNoSitesLossCostsAnExecutionWhileNodesCatchUp() {
+        LongStream.rangeClosed(1, Math.ceilDiv(SEEDS, 8)).parallel().forEach(seed -> {
+            try {
+                Scenario.playWithNine(seed, TextIdentitiesTest::loseASiteWhileNodesCatchUp);
+            } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        });
+    }
+
+    private static void loseASiteWhileNodesCatchUp(Scenario played) {
+        Simulation simulation = played.simulation;
+        Timeline timeline = simulation.timeline;
+        DropCopy venue = start(played);
+        Machine lone = timeline.any(simulation.machines);
+        simulation.machines.stream().filter(machine -> !machine.equals(lone)).forEach(Machine::kill);
+        Machine witness = timeline.any(simulation.witnesses);
+        if (timeline.chance(0.5)) {
+            witness.kill();
+        } else {
+            witness.disk.setCapacityBytes(witness.disk.usedBytes() + (64 << 20));
+        }
+        played.run(timeline.between(1000, 12_000));
+        for (Machine voter : simulation.voters) {
+            if (!voter.isUp()) {
+                voter.indexHungUntilNs = timeline.nowNs() + timeline.between(0, 4 * Timeline.SECOND);
+                played.restart(voter, () -> {});
+            }
+        }
+        played.run(timeline.between(0, 3000));
+        Machine lost = timeline.chance(0.7) ? lone : timeline.any(simulation.machines);
+        simulation.siteOf(lost).forEach(voter -> played.restart(voter, voter.disk::wipe));
+        lone.historyHasHoles = true;
+        simulation.heal();
+        simulation.awaitServing();
+        venue.check();
+    }
+
     @Test
     void nodesThatAreEmptiedInTurnFetchTheSegmentsWhileFillsFlow() {
         Scenario.play(played -> {
