@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
@@ -82,7 +81,9 @@ class ModelFitsTheMarkTest {
         "'', '', 600, true",
         "'', ' volatility=0.3', 601, true",
         "' interest_rate=0.0045 yield=0.013', '', 591.21, true",
-        "' interest_rate=0', '', 599, false",
+        "' interest_rate=0', '', 599, true",
+        "' interest_rate=0', ' volatility=0.001', 591.21, true",
+        "' interest_rate=0', ' volatility=0.04', 599, false",
         "' interest_rate=0.045 yield=0.013', ' volatility=0.001', 591.21, false",
         "'', '', 700, false"
     })
@@ -101,14 +102,29 @@ class ModelFitsTheMarkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a wrong rate that gives the mark within the tolerance leaves no volatility, and raises no flag",
-            withExceptions = AssertionError.class)
     void soDoesARateThatIsWronglyStatedAsZero() {
         PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT);
 
         assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED)))
                 .contains(CONTRADICTED_RATES);
+    }
+
+    /** Each mark is 10 under the option's value at no volatility, as a wide quote can be. */
+    @ParameterizedTest
+    @CsvSource({
+        "0.08, 7800, 2028-02-19, 1524",
+        "0.08, 6600, 2027-04-20, 554",
+        "0.08, 6150, 2027-02-26, 136",
+        "0.02, 6600, 2028-02-19, 377"
+    })
+    void anOptionThatWouldHaveLittleTimeValueAnywayFlagsNobody(String move, int strike, String expiry, int mark) {
+        PortfolioDesk market = new PortfolioDesk(
+                "X kind=index price=6000 move_down=%1$s move_up=%1$s".formatted(move) + RATES,
+                FUND,
+                "P kind=put underlying=X settles=pm strike=%d expiry=%s price=%d".formatted(strike, expiry, mark));
+
+        assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED)))
+                .isEmpty();
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Rates;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
@@ -148,12 +149,15 @@ public record Definition(
     }
 
     /** For a fund whose {@link #followedClass} has this instrument's name. Only a plain stock or index leads a class. */
-    Definition following(Definition leader) {
+    Definition following(Definition leader, Version version) {
         Kind kind = leader.terms.kind();
         if ((kind != Kind.STOCK && kind != Kind.INDEX) || leader.rates.ownLeverage() != null) {
             return this;
         }
         Terms moved = terms.withRates(terms.rates().following(leader.terms.rates()));
+        if (version.has(RuleChange.SCHEDULES_RAISE_STATED_TERMS)) {
+            moved = moved.withRisk(terms.risk().following(leader.terms));
+        }
         return new Definition(moved, openingPrice, underlying, expiry, rates, risk, scenarios, standIn);
     }
 

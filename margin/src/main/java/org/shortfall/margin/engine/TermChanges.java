@@ -70,6 +70,7 @@ final class TermChanges {
                 && one.rates().leverage() == other.rates().leverage()
                 && Objects.equals(one.risk().label(), other.risk().label())
                 && Objects.equals(one.risk().span(), other.risk().span())
+                && Objects.equals(one.risk().leader(), other.risk().leader())
                 && one.risk().riskClass() == other.risk().riskClass()
                 && one.risk().spreadMargin() == other.risk().spreadMargin();
     }

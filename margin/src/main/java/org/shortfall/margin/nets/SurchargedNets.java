@@ -4,11 +4,13 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.HouseTerms;
@@ -20,6 +22,7 @@ import org.shortfall.margin.sheet.Catalogue;
 import org.shortfall.margin.sheet.Sheet;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
+import org.shortfall.model.RuleChange;
 
 /**
  * Keeps house schedules' surcharges in the {@link Totals}, equal to those of {@link Surcharges}. The nets themselves stay at the regulatory
@@ -27,6 +30,8 @@ import org.shortfall.model.Method;
  * The surcharge is built again whenever the net changes.
  */
 final class SurchargedNets {
+    private static final int NO_LEG = -1;
+
     private final Sheet sheet;
     private final Catalogue catalogue;
     private final Totals totals;
@@ -43,6 +48,8 @@ final class SurchargedNets {
     private final LongArrayList outdated = new LongArrayList();
 
     private final LongArrayList toRebuild = new LongArrayList();
+    private final ScheduledClasses classes = new ScheduledClasses();
+    private final LongHashSet outdatedGroups = new LongHashSet();
     private final BitSet newTerms = new BitSet();
     private int today = Market.NO_DATE;
 
@@ -101,7 +108,18 @@ final class SurchargedNets {
         } else {
             totals.add(Totals.requirementCell(NetKey.sleeve(key)), old.amount.negate());
         }
-        outdated.addLong(key);
+        if (NetKey.sort(key) == NetKey.GROUP) {
+            outdatedGroups.add(key);
+        } else {
+            outdated.addLong(key);
+            outdateGroupOf(key);
+        }
+    }
+
+    private void outdateGroupOf(long key) {
+        if (NetKey.sort(key) == NetKey.CLASS && classes.losesLoanValue(classes.groupOf(key))) {
+            outdate(classes.groupOf(key));
+        }
     }
 
     void termsWillChange(int instrument) {
@@ -111,11 +129,11 @@ final class SurchargedNets {
     }
 
     boolean isUpToDate() {
-        return outdated.isEmpty();
+        return outdated.isEmpty() && outdatedGroups.isEmpty();
     }
 
     void update() {
-        if (outdated.isEmpty()) {
+        if (isUpToDate()) {
             return;
         }
         long[] keys = outdated.toLongArray();
@@ -125,6 +143,10 @@ final class SurchargedNets {
             if (i == 0 || keys[i] != keys[i - 1]) {
                 build(keys[i]);
             }
+        }
+        if (!outdatedGroups.isEmpty()) {
+            outdatedGroups.forEachLong(this::buildGroup);
+            outdatedGroups.clear();
         }
         records().closeHoles();
     }
@@ -144,6 +166,15 @@ final class SurchargedNets {
                 toRebuild.addLong(key);
             }
         });
+        if (!sheet.regrouped().isEmpty()) {
+            BitSet regrouped = new BitSet();
+            sheet.regrouped().stream().map(catalogue::riskClass).forEach(regrouped::set);
+            classes.forEach(key -> {
+                if (regrouped.get(NetKey.id(key))) {
+                    toRebuild.addLong(key);
+                }
+            });
+        }
         toRebuild.forEachOrderedLong(this::outdate);
         toRebuild.clear();
         newTerms.clear();
@@ -151,14 +182,57 @@ final class SurchargedNets {
 
     private void build(long key) {
         if (NetKey.sort(key) == NetKey.CONCENTRATION ? buildConcentration(key) : buildRecord(key)) {
+            noteClass(key, store.legs.count == 0 ? NO_LEG : store.legs.instruments[0], false);
             return;
         }
-        List<Integer> instruments = List.copyOf(unitsOf(key).keySet());
-        if (instruments.stream().anyMatch(leg -> !houseTerms(key, leg).equals(HouseTerms.NONE))) {
-            BigDecimal amount = byReference(key);
-            exact.put(key, new Exact(instruments, amount));
-            totals.add(Totals.requirementCell(NetKey.sleeve(key)), amount);
+        Map<Integer, BigDecimal> units = unitsOf(key);
+        int anyLeg = units.isEmpty() ? NO_LEG : units.keySet().iterator().next();
+        // A stock that leaves a group is in the group's surcharge, and not in its class's.
+        boolean losesLoanValue = isFollowedClass(key)
+                && units.entrySet()
+                        .removeIf(leg -> catalogue.group(leg.getKey()) != Catalogue.NO_GROUP
+                                && losesLoanValue(
+                                        leg.getKey(), leg.getValue().signum(), houseTerms(key, leg.getKey())));
+        noteClass(key, anyLeg, losesLoanValue);
+        if (units.keySet().stream().anyMatch(leg -> !houseTerms(key, leg).equals(HouseTerms.NONE))) {
+            postExact(key, units, byReference(key, units));
         }
+    }
+
+    private boolean isFollowedClass(long key) {
+        return NetKey.sort(key) == NetKey.CLASS
+                && sheet.market().version().has(RuleChange.SCHEDULES_RAISE_STATED_TERMS);
+    }
+
+    private void noteClass(long key, int anyLeg, boolean losesLoanValue) {
+        if (!isFollowedClass(key)) {
+            return;
+        }
+        if (anyLeg == NO_LEG || !scheduled.get(NetKey.sleeve(key))) {
+            classes.remove(key);
+            return;
+        }
+        int group = catalogue.group(anyLeg);
+        classes.put(
+                key,
+                group == Catalogue.NO_GROUP
+                        ? ScheduledClasses.NO_GROUP
+                        : NetKey.of(NetKey.sleeve(key), NetKey.GROUP, group),
+                losesLoanValue);
+        outdateGroupOf(key);
+    }
+
+    private void buildGroup(long key) {
+        if (classes.losesLoanValue(key)) {
+            Map<Integer, BigDecimal> units = new HashMap<>();
+            classes.forEachIn(key, riskClass -> units.putAll(store.unitsOf(riskClass)));
+            postExact(key, units, Surcharges.ofGroup(lotsOf(units), scheduleOf(key), sheet.market()));
+        }
+    }
+
+    private void postExact(long key, Map<Integer, BigDecimal> units, BigDecimal amount) {
+        exact.put(key, new Exact(List.copyOf(units.keySet()), amount));
+        totals.add(Totals.requirementCell(NetKey.sleeve(key)), amount);
     }
 
     /** This and the other methods that build return false for a net that needs the reference calculation. */
@@ -171,6 +245,7 @@ final class SurchargedNets {
         }
         sheet.useRulesRow(stock);
         return catalogue.currency(stock) == Terms.USD
+                && catalogue.terms(stock).unitsPerShare() == Decimals.ONE
                 && Units.fit(units)
                 && Units.areWhole(units)
                 && records()
@@ -256,7 +331,7 @@ final class SurchargedNets {
 
     /** Whether the schedule takes a long stock out of its class. */
     private boolean losesLoanValue(int instrument, long units, HouseTerms house) {
-        return units > 0 && catalogue.isStock(instrument) && house.longRate() >= Decimals.ONE;
+        return house.removeLoanValue(catalogue.terms(instrument), units > 0);
     }
 
     private HouseSchedule scheduleOf(long key) {
@@ -264,10 +339,14 @@ final class SurchargedNets {
     }
 
     private HouseTerms houseTerms(long key, int instrument) {
-        return scheduleOf(key).termsOf(catalogue.head(instrument), catalogue.terms(catalogue.head(instrument)));
+        return scheduleOf(key)
+                .termsOf(
+                        catalogue.head(instrument),
+                        catalogue.terms(catalogue.head(instrument)),
+                        sheet.market().version());
     }
 
-    private BigDecimal byReference(long key) {
+    private BigDecimal byReference(long key, Map<Integer, BigDecimal> units) {
         if (NetKey.sort(key) == NetKey.CONCENTRATION) {
             int stock = NetKey.id(key);
             return houseTerms(key, stock)
@@ -275,17 +354,22 @@ final class SurchargedNets {
                             catalogue.terms(stock),
                             sharesOf(NetKey.sleeve(key), stock),
                             sheet.mark(stock),
-                            sheet.market().usdPerUnit(catalogue.currency(stock)));
+                            sheet.market().usdPerUnit(catalogue.currency(stock)),
+                            sheet.market().version());
         }
-        List<Lot> lots = new ArrayList<>();
-        unitsOf(key)
-                .forEach((instrument, units) ->
-                        lots.add(new Lot(instrument, 0, Units.toQuantity(catalogue.terms(instrument), units))));
+
         return Surcharges.ofSet(
                 NetKey.sort(key) == NetKey.CLASS ? Method.PORTFOLIO : Method.RULES,
-                lots,
+                lotsOf(units),
                 scheduleOf(key),
                 sheet.market());
+    }
+
+    private List<Lot> lotsOf(Map<Integer, BigDecimal> byInstrument) {
+        List<Lot> lots = new ArrayList<>();
+        byInstrument.forEach((instrument, units) ->
+                lots.add(new Lot(instrument, 0, Units.toQuantity(catalogue.terms(instrument), units))));
+        return lots;
     }
 
     /** All the positions of a surcharge, by instrument. A fraction of a share is stored apart from its net. */

@@ -32,7 +32,7 @@ public record DollarFloors(long lowPrice, long leastOnShortStock, long classMini
         long rate = terms.currency() == Terms.USD
                 ? ONE
                 : Math.max(1, market.listing(terms.currency()).mark());
-        BigInteger divisor = BigInteger.valueOf(rate).multiply(BigInteger.valueOf(unitsPerShare(head)));
+        BigInteger divisor = BigInteger.valueOf(rate).multiply(BigInteger.valueOf(head.unitsPerShare()));
         return new DollarFloors(
                 converted(AS_STATED.lowPrice, divisor),
                 converted(AS_STATED.leastOnShortStock, divisor),
@@ -45,14 +45,9 @@ public record DollarFloors(long lowPrice, long leastOnShortStock, long classMini
      * @param head an option's underlying, or else the instrument itself
      */
     public static boolean areConverted(Version version, Terms terms, Terms head) {
-        return (terms.currency() != Terms.USD || unitsPerShare(head) != ONE)
+        return (terms.currency() != Terms.USD || head.unitsPerShare() != ONE)
                 && (terms.kind() == Kind.STOCK || (terms.kind().isOption() && head.kind() != Kind.FUTURE))
                 && version.has(RuleChange.FLOORS_IN_DOLLARS);
-    }
-
-    /** A stock whose multiplier is under one is quoted in a fraction of its currency, such as pence. A larger multiplier is a lot of shares. */
-    private static long unitsPerShare(Terms head) {
-        return head.kind() == Kind.STOCK ? Math.min(ONE, head.multiplier().hundredMillionths()) : ONE;
     }
 
     private static long converted(long dollars, BigInteger divisor) {

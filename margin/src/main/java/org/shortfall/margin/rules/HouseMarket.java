@@ -11,7 +11,7 @@ record HouseMarket(Market regulatory, HouseSchedule applied) implements Market {
     public MarkedTerms listing(int instrument) {
         MarkedTerms listing = regulatory.listing(instrument);
         Terms terms = listing.terms();
-        HouseTerms house = applied.termsOf(instrument, terms);
+        HouseTerms house = applied.termsOf(instrument, terms, version());
         return house.equals(HouseTerms.NONE)
                 ? listing
                 : new MarkedTerms(
@@ -25,7 +25,7 @@ record HouseMarket(Market regulatory, HouseSchedule applied) implements Market {
     public RiskVector vector(int option) {
         int underlying = regulatory.listing(option).terms().underlying();
         Terms terms = regulatory.listing(underlying).terms();
-        return applied.termsOf(underlying, terms).widensMoves(terms.rates())
+        return applied.termsOf(underlying, terms, version()).widensMoves(terms.rates())
                 ? Market.super.vector(option)
                 : regulatory.vector(option);
     }

@@ -4,27 +4,29 @@ import static java.util.Objects.requireNonNullElse;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.HouseRates;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 
 /** What a schedule asks for one underlying. A term that it does not state is zero, and so raises nothing. See {@link HouseRates}. */
 public record HouseTerms(
         long longRate, long shortRate, long optionRate, long moveDown, long moveUp, long addonRate, long addonAbove) {
     public static final HouseTerms NONE = new HouseTerms(0, 0, 0, 0, 0, 0, 0);
 
-    private static final BigInteger ONE_SQUARED = BigInteger.valueOf(ONE * ONE);
-
-    static HouseTerms of(HouseRates own, HouseRates general, Rates regulatory) {
+    static HouseTerms of(HouseRates own, HouseRates general, Rates regulatory, boolean isInverse) {
         HouseRates addon = own.addonRate() == null ? general : own;
         return new HouseTerms(
                 term(own.longRate(), general.longRate(), regulatory, ONE),
                 term(own.shortRate(), general.shortRate(), regulatory, Limits.MAX_RATE),
                 term(own.optionRate(), general.optionRate(), regulatory, Limits.MAX_RATE),
-                term(own.moveDown(), general.moveDown(), regulatory, ONE),
-                term(own.moveUp(), general.moveUp(), regulatory, Limits.MAX_RATE),
+                Math.min(ONE, term(own.moveDown(), isInverse ? general.moveUp() : general.moveDown(), regulatory, ONE)),
+                term(own.moveUp(), isInverse ? general.moveDown() : general.moveUp(), regulatory, Limits.MAX_RATE),
                 requireNonNullElse(addon.addonRate(), 0L),
                 requireNonNullElse(addon.addonAbove(), 0L));
     }
@@ -34,6 +36,22 @@ public record HouseTerms(
             return own;
         }
         return general == null ? 0 : Math.min(regulatory.leveraged(general), Math.max(general, mostByLeverage));
+    }
+
+    HouseTerms movedAtLeastAs(HouseTerms other) {
+        return new HouseTerms(
+                longRate,
+                shortRate,
+                optionRate,
+                Math.max(moveDown, other.moveDown),
+                Math.max(moveUp, other.moveUp),
+                addonRate,
+                addonAbove);
+    }
+
+    /** Whether these terms take a position out of its class. */
+    public boolean removeLoanValue(Terms held, boolean isLong) {
+        return isLong && longRate >= ONE && held.kind() == Kind.STOCK;
     }
 
     /** The greater of each rate and move. */
@@ -66,15 +84,19 @@ public record HouseTerms(
                 && Math.abs(units) * (double) mark * (double) usdPerUnit > 0.999 * (double) addonAbove * ONE * ONE;
     }
 
-    /** By how much the schedule's add-on for a position in a stock exceeds the stock's own. It is charged on the units beyond the whole number that {@link #addonAbove} buys. */
-    public BigDecimal concentrationSurcharge(Terms stock, BigDecimal units, long mark, long usdPerUnit) {
+    /** By how much the schedule's add-on for a position in a stock exceeds the stock's own. It is charged on the shares beyond the whole number that {@link #addonAbove} buys. */
+    public BigDecimal concentrationSurcharge(
+            Terms stock, BigDecimal units, long mark, long usdPerUnit, Version version) {
         if (!mayBeConcentrated(units.doubleValue(), mark, usdPerUnit)) {
             return BigDecimal.ZERO;
         }
-        BigInteger free = BigInteger.valueOf(addonAbove)
-                .multiply(ONE_SQUARED)
-                .divide(BigInteger.valueOf(mark).multiply(BigInteger.valueOf(usdPerUnit)));
-        BigDecimal addon = Rules.times(units.abs().subtract(new BigDecimal(free)), Rules.share(addonRate, mark));
+        BigDecimal share = Decimals.toBigDecimal(
+                        version.has(RuleChange.ADD_ONS_COUNT_SHARES) ? stock.unitsPerShare() : ONE)
+                .stripTrailingZeros();
+        BigDecimal free = BigDecimal.valueOf(addonAbove)
+                .divide(Rules.times(Rules.times(share, mark), usdPerUnit), 0, RoundingMode.DOWN)
+                .multiply(share);
+        BigDecimal addon = Rules.times(units.abs().subtract(free), Rules.share(addonRate, mark));
         return addon.subtract(Rules.concentration(stock, units, mark)).max(BigDecimal.ZERO);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.shortfall.margin.span.SpanCharge;
 import org.shortfall.margin.span.SpanContract;
 import org.shortfall.margin.span.SpanPortfolio;
 import org.shortfall.model.Decimals;
@@ -76,7 +77,10 @@ public final class Reference {
         scans.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
 
         SpanPortfolio.Result span = bySpan.margin();
-        span.charges().forEach(each -> charge(each.currency(), each.charge(), each.exempt()));
+        List<SpanCharge> spans = span.charges().stream()
+                .map(each -> Rules.atPresentMarks(each, market))
+                .toList();
+        spans.forEach(each -> charge(each.currency(), each.charge(), each.exempt()));
         HouseSchedule schedule = market.schedule(holdings.schedule());
         List<Surcharge> surcharges = Surcharges.of(holdings.method(), positions, schedule, market);
         surcharges.forEach(each -> charge(each.currency(), each.amount(), ZERO));
@@ -91,8 +95,7 @@ public final class Reference {
                 .withReasons(
                         reasons(own, Reason.Flag.INCOMPLETE),
                         Reason.join(reasons(List.of(), Reason.Flag.STALE), reasons(List.of(), Reason.Flag.NOTE)));
-        return new Breakdown(
-                valuation, positions, byRules, classes, groups, scans, span.charges(), surcharges, converted);
+        return new Breakdown(valuation, positions, byRules, classes, groups, scans, spans, surcharges, converted);
     }
 
     private Map<Integer, List<Lot>> lotsByInstrument() {

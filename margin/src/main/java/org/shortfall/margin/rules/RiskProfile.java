@@ -10,7 +10,9 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SettlementTime;
+import org.shortfall.model.Version;
 
 /**
  * The terms that few instruments have, with their defaults filled in. See {@link RiskTerms}.
@@ -22,6 +24,7 @@ import org.shortfall.model.SettlementTime;
  * @param style null if it is not stated: see {@link Rules#isEuropean}
  * @param label what house schedules call it
  * @param span its contract in the SPAN file in force, if it is charged by one
+ * @param leader the plain stock or index that a leveraged fund follows, if its class names one
  */
 public record RiskProfile(
         int riskClass,
@@ -36,11 +39,15 @@ public record RiskProfile(
         boolean settlesInTheMorning,
         @Nullable ExerciseStyle style,
         @Nullable String label,
-        @Nullable SpanContract span) {
+        @Nullable SpanContract span,
+        @Nullable Leader leader) {
+    /** What a schedule knows a fund's index by, apart from its id, which is the fund's class. A market need not list that index. */
+    public record Leader(int riskClass, @Nullable String label) {}
+
     public static final int NO_CLASS = -1;
     public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false, null);
 
-    /** A bond with this multiplier is held by face value, and a unit is 100 of face. */
+    /** A bond with this multiplier, or this times its factor, is held by face value, and a unit is 100 of current face. */
     private static final Multiplier BY_FACE = Multiplier.parse("0.01");
 
     private static final long SEVEN_PERCENT_OF_FACE = 7 * Decimals.ONE;
@@ -71,13 +78,16 @@ public record RiskProfile(
                 settlesInTheMorning,
                 style,
                 null,
+                null,
                 null);
     }
 
-    static RiskProfile of(Instrument instrument, int riskClass) {
+    static RiskProfile of(Instrument instrument, int riskClass, Version version) {
         RiskTerms stated = instrument.risk();
-        boolean isByFace =
-                instrument.kind() == Kind.BOND && instrument.exactMultiplier().equals(BY_FACE);
+        boolean isByFace = instrument.kind() == Kind.BOND
+                && (version.has(RuleChange.FACTORED_BONDS_HAVE_A_FLOOR)
+                        ? instrument.exactMultiplier().hundredMillionths() <= BY_FACE.hundredMillionths()
+                        : instrument.exactMultiplier().equals(BY_FACE));
         return new RiskProfile(
                 riskClass,
                 stated.group(),
@@ -91,23 +101,32 @@ public record RiskProfile(
                 stated.settles() == SettlementTime.AM,
                 stated.style(),
                 RiskTerms.nameOrNull(stated.label()),
+                null,
                 null);
     }
 
     public RiskProfile inGroup(@Nullable String name, long share) {
-        return with(name, share, label, span);
+        return with(name, share, label, span, leader);
     }
 
     public RiskProfile withLabel(@Nullable String newLabel) {
-        return with(group, offset, newLabel, span);
+        return with(group, offset, newLabel, span, leader);
     }
 
     public RiskProfile withSpan(@Nullable SpanContract contract) {
-        return with(group, offset, label, contract);
+        return with(group, offset, label, contract, leader);
+    }
+
+    public RiskProfile following(Terms index) {
+        return with(group, offset, label, span, new Leader(index.namedClass(riskClass), index.risk().label));
     }
 
     private RiskProfile with(
-            @Nullable String name, long share, @Nullable String newLabel, @Nullable SpanContract contract) {
+            @Nullable String name,
+            long share,
+            @Nullable String newLabel,
+            @Nullable SpanContract contract,
+            @Nullable Leader index) {
         return new RiskProfile(
                 riskClass,
                 name,
@@ -121,6 +140,7 @@ public record RiskProfile(
                 settlesInTheMorning,
                 style,
                 newLabel,
-                contract);
+                contract,
+                index);
     }
 }

@@ -12,6 +12,8 @@ public record Surcharge(Basis basis, int subject, int currency, BigDecimal amoun
     public enum Basis {
         RATES,
         MOVES,
+        /** A long rate that takes stocks out of a group. The subject is the first of them. */
+        LOAN_VALUE,
         CONCENTRATION
     }
 }

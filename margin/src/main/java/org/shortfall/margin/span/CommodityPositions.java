@@ -4,6 +4,8 @@ import static java.math.BigDecimal.ZERO;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class CommodityPositions {
     final int currency;
     final BigDecimal[] losses = new BigDecimal[SpanSeries.SCENARIOS];
     final SortedMap<String, Period> periods = new TreeMap<>();
+    final Map<Integer, BigDecimal> quantities = new HashMap<>();
 
     /** How many of the positions are futures or short options. */
     int unpaid;
@@ -41,7 +44,8 @@ final class CommodityPositions {
     }
 
     /** Adds a whole net position if the sign is 1, and removes it if that is -1. */
-    void count(SpanContract contract, BigDecimal quantity, int sign) {
+    void count(int instrument, SpanContract contract, BigDecimal quantity, int sign) {
+        quantities.compute(instrument, (_, _) -> sign > 0 ? quantity : null);
         BigDecimal signed = sign > 0 ? quantity : quantity.negate();
         Arrays.setAll(losses, scenario -> losses[scenario].add(signed.multiply(contract.loss(scenario))));
         BigDecimal scaled = signed.multiply(contract.deltaScale());

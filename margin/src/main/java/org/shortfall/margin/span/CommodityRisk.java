@@ -50,7 +50,8 @@ final class CommodityRisk {
                 deliveryCharge(),
                 ZERO,
                 shortOptionMinimum(),
-                held.unpaid == 0);
+                held.unpaid == 0 ? Map.copyOf(held.quantities) : Map.of(),
+                null);
     }
 
     private BigDecimal weightedPriceRisk(int worst, BigDecimal netDelta) {

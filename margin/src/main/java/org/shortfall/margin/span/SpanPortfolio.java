@@ -27,21 +27,21 @@ public final class SpanPortfolio {
     public void set(int instrument, SpanContract contract, int currency, BigDecimal contracts) {
         Position old = positions.remove(instrument);
         if (old != null) {
-            count(old, currency, -1);
+            count(instrument, old, currency, -1);
         }
         if (contracts.signum() != 0) {
             Position position = new Position(contract, contracts.stripTrailingZeros());
             positions.put(instrument, position);
-            count(position, currency, 1);
+            count(instrument, position, currency, 1);
         }
     }
 
-    private void count(Position position, int currency, int sign) {
+    private void count(int instrument, Position position, int currency, int sign) {
         SpanContract contract = position.contract;
         Map<String, CommodityPositions> commodities = byHouse.computeIfAbsent(contract.house(), _ -> new TreeMap<>());
         CommodityPositions sums = commodities.computeIfAbsent(
                 contract.commodity().code(), _ -> new CommodityPositions(contract, currency));
-        sums.count(contract, position.quantity, sign);
+        sums.count(instrument, contract, position.quantity, sign);
         if (sums.periods.isEmpty()) {
             commodities.remove(contract.commodity().code());
         }

@@ -8,12 +8,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.shortfall.margin.rules.HouseSchedule;
+import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.HouseRates;
 import org.shortfall.model.Limits;
 
 /** Three house schedules with rows of every kind, whose terms are sometimes below the regulatory ones. */
-record RandomSchedules(Random random, int instruments) {
+record RandomSchedules(Random random, int instruments, long addedToLongRates) {
     private static final int COUNT = 3;
 
     /** One of the schedules is new or replaced. */
@@ -37,7 +38,10 @@ record RandomSchedules(Random random, int instruments) {
     /** Most changes of terms keep the label, because a new label takes the positions out of their nets. */
     Terms labelled(int instrument, Terms terms) {
         int label = (random.nextInt(6) == 0 ? random.nextInt(3) : instrument) % 3;
-        return terms.withRisk(terms.risk().withLabel(label == 2 ? null : "L" + label));
+        Terms labelled = terms.withRisk(terms.risk().withLabel(label == 2 ? null : "L" + label));
+        boolean isFund = terms.rates().ownLeverage() != null && terms.risk().riskClass() != RiskProfile.NO_CLASS;
+        // Every other fund has the label only by way of its index.
+        return isFund && instrument % 2 == 0 ? terms.withRisk(terms.risk().following(labelled)) : labelled;
     }
 
     private Map<Integer, HouseRates> byId() {
@@ -49,8 +53,9 @@ record RandomSchedules(Random random, int instruments) {
 
     private HouseRates rates() {
         Long addonRate = rate(2 * ONE);
+        Long longRate = rate(2 * ONE);
         return new HouseRates(
-                rate(2 * ONE),
+                longRate == null ? null : longRate + addedToLongRates,
                 rate(Limits.MAX_RATE),
                 rate(Limits.MAX_RATE),
                 rate(ONE),

@@ -111,9 +111,12 @@ final class ChargeDetails {
 
     private Charge surcharge(Surcharge surcharge) {
         String working = "the class's worst loss at its moves, less that at the regulatory moves";
-        if (surcharge.basis() != Surcharge.Basis.MOVES) {
+        if (surcharge.basis() == Surcharge.Basis.LOAN_VALUE) {
+            working =
+                    "its group's stocks with no loan value in full, and the group without them, less the group with them";
+        } else if (surcharge.basis() != Surcharge.Basis.MOVES) {
             Terms terms = market.listing(surcharge.subject()).terms();
-            HouseTerms house = market.schedule(schedule).termsOf(surcharge.subject(), terms);
+            HouseTerms house = market.schedule(schedule).termsOf(surcharge.subject(), terms, market.version());
             working = surcharge.basis() == Surcharge.Basis.RATES
                     ? withRates(
                             "the charge at long_rate, short_rate and option_rate, less the regulatory charge",
@@ -264,13 +267,14 @@ final class ChargeDetails {
                 legs.add(leg(held.instrument(), unitsOf(held.instrument(), held.quantity()), gain, null));
             }
         }
-        String working = "scan risk %s + spreads %s + delivery %s - credits %s; the short option minimum is %s; by %s"
+        String working = "scan risk %s + spreads %s + delivery %s - credits %s; the short option minimum is %s%s; by %s"
                 .formatted(
                         money(span.scanRisk()),
                         money(span.intraCharge()),
                         money(span.deliveryCharge()),
                         money(span.interCredit()),
                         money(span.shortOptionMinimum()),
+                        span.limit() == null ? "" : "; at most the options' value of " + money(span.limit()),
                         span.house().header().describe());
         return charge(
                 span.commodity(),
