@@ -53,23 +53,23 @@ class ValuesInAnyOrderTest {
 
         Week(Random random) {
             int splitStep = 1 + random.nextInt(12);
-            boolean hasPaid = false;
-            for (int step = 1; step <= 10; step++) {
+            int steps = 2 + random.nextInt(9);
+            for (int step = 1; step <= steps; step++) {
                 long timeS = step * STEP_S;
                 long price = market + 2 * random.nextLong(-5, 6);
                 int choice = random.nextInt(5);
+                long amount = 2L * step;
                 Input input;
                 if (step == splitStep) {
                     input = ContractDesk.split(1, 2, 1, timeS, timeS);
                     shares *= 2;
                     market /= 2;
                     override /= 2;
-                } else if (choice <= 1 && !hasPaid) {
-                    input = ValuesInTimeTest.dividend(step, "8", timeS, "regular");
-                    hasPaid = true;
-                    cash += 8 * shares;
-                    market -= 8;
-                    override = Math.max(0, override - 8);
+                } else if (choice <= 1) {
+                    input = ValuesInTimeTest.dividend(step, String.valueOf(amount), timeS, "regular");
+                    cash += amount * shares;
+                    market -= amount;
+                    override = Math.max(0, override - amount);
                 } else if (choice <= 2) {
                     input = ValuesInTimeTest.override(String.valueOf(price), timeS);
                     override = price;

@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.ContractDesk.split;
@@ -401,6 +402,26 @@ class ValuesInTimeTest {
         assertThat(flags()).containsExactly(Cause.EARLY_ACTION);
 
         desk.clock(1_800);
+        assertRight("10000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A lone partial change with no time is taken for a new edit", withExceptions = AssertionError.class)
+    void aPartialChangeThatIsReplayedWithNoTimeUndoesNothing() {
+        desk.clock(300);
+        Stream.of("0.3", "0.5", "0.3").forEach(rate -> outcomeOfLone(Rows.terms("X long_rate=" + rate)));
+
+        assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("5000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, false", "150, true", "250, false", "250, true"})
+    void aSplitPaysFractionsAtTheOverrideAsOfItsOwnTime(long exS, boolean reversed) {
+        desk.clock(300);
+        desk.tick("X", "100", 50);
+        save(override("100", 100));
+        inOrder(reversed, split(1, 1, 8, 200, 300), dividend(1, "4", exS, "regular"));
+
         assertRight("10000");
     }
 

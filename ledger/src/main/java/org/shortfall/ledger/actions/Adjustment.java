@@ -33,7 +33,10 @@ public record Adjustment(
         List<Dividend> since = paid.stream()
                 .filter(dividend -> override != null && dividend.exTimeNs() > override.timeNs())
                 .toList();
-        return new Adjustment(splits, override, settlement, since.isEmpty() ? null : since);
+        if (since.isEmpty() || override == null) {
+            return withOverride(override);
+        }
+        return new Adjustment(splits == null ? null : splits.withOverrideLowered(override, since), override, settlement, since);
     }
 
     public Adjustment settledAt(Settlement expiry) {

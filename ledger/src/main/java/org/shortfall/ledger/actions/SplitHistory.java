@@ -1,5 +1,8 @@
 package org.shortfall.ledger.actions;
 
+import org.shortfall.model.Limits;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.PriceOverride;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -175,6 +178,23 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return restated(given, conversion -> conversion.before().price() == given.price())
                         .price()
                 == present.price();
+    }
+
+    /** Each split since an override pays its fractions at that price, less the dividends until the split. */
+    SplitHistory withOverrideLowered(PriceOverride override, List<Dividend> since) {
+        List<Conversion> all = new ArrayList<>(conversions);
+        long price = override.price();
+        for (int era = eraAt(override.timeNs()); era < presentEra(); era++) {
+            price = Math.clamp(price - paidIn(era, since), 0, Limits.MAX_PRICE);
+            Conversion split = all.get(era);
+            all.set(era, split.override() == null ? split : split.atOverride(price));
+            price = split.ratio().price(price);
+        }
+        return new SplitHistory(all, quotes);
+    }
+
+    private long paidIn(int era, List<Dividend> dividends) {
+        return dividends.stream().filter(each -> eraAt(each.exTimeNs()) == era).mapToLong(Dividend::amount).sum();
     }
 
     /** The present shares have a new opening price, which any tick replaces. */

@@ -480,6 +480,7 @@ public final class DividendPayer {
                 state.payments.wentEx(stock, entry.dividend().exTimeNs());
             }
         }
+        ExMarks.lowerOverride(state, stock);
         if (lowersAgain) {
             marks.lower(stock, later.stream().map(Entry::dividend).toList());
         }
