@@ -3,6 +3,6 @@
 - **Found by:** A reviewer of the documents (a model).
 - **How it showed:** With no `expires_at`, it was unflagged until 06:00 UTC on the next day.
 - **Cause:** Any contract in USD was taken for an American one.
-- **Fix:** Only an option on a stock, or one with an OSI symbol, is. Any other is flagged on its last day until it states `expires_at`. See [the design](../values-in-time.md).
+- **Fix:** Only an option on a stock, or one with an OSI symbol, is. Any other is flagged on its last day while its price is over 30 minutes old. The first attempt flagged it all day, which `DayIT` showed to be an ordinary day's flag. Those 30 minutes are still unflagged. See [the design](../values-in-time.md).
 - **Test:** `TimesOfExpiryTest.aFutureWithNoTimeIsFlaggedOnItsLastDayUntilItStatesOne`.
-- **Cost:** US futures need `expires_at` too, as nothing else shows where they trade.
+- **Cost:** A quiet US future needs `expires_at` too. Contracts on their last day are looked at once a minute.

@@ -44,6 +44,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Side;
+import org.shortfall.model.Stated;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
@@ -66,7 +67,7 @@ class BookerTest extends BookerFixture {
         cluster.client.submit(call("TWIN", 77, expiry)).join();
         assertThat(book(report("17=3" + terms))).containsExactly(REJECTED);
 
-        cluster.client.submit(call("TWIN", 78, expiry)).join();
+        cluster.client.submit(Stated.asEdit(call("TWIN", 78, expiry))).join();
         assertThat(book(report("17=3" + terms))).containsExactly(SAVED);
 
         assertThat(book(report("17=4|48=XS1"))).containsExactly(SAVED);

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OpeningPosition;
@@ -88,6 +89,34 @@ class TimesOfExpiryTest {
         assertThat(unsettled(desk)).isEmpty();
 
         desk.rig.apply(new Activation(Version.CURRENT));
+        assertThat(unsettled(desk)).hasSize(1);
+    }
+
+    @Test
+    void aFutureInUsdIsLiveWhileItTicks() {
+        Desk desk = desk(Version.CURRENT, "USD");
+        desk.tick("F", "100", DAY_10 + HOUR);
+        desk.clock(DAY_10 + HOUR + 1_799);
+        assertThat(unsettled(desk)).isEmpty();
+
+        desk.restart();
+        desk.clock(DAY_10 + HOUR + 1_800);
+        assertThat(unsettled(desk)).hasSize(1);
+
+        desk.tick("F", "100", DAY_10 + HOUR + 1_810);
+        desk.clock(DAY_10 + HOUR + 1_860);
+        assertThat(unsettled(desk)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only half an hour with no tick shows that it may have expired",
+            withExceptions = AssertionError.class)
+    void anAsianFutureInUsdIsFlaggedAsSoonAsItHasExpired() {
+        Desk desk = desk(Version.CURRENT, "USD");
+        desk.tick("F", "100", DAY_10 + HOUR);
+        desk.clock(DAY_10 + HOUR + 600);
+
         assertThat(unsettled(desk)).hasSize(1);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.restart;
 import static org.shortfall.ledger.ContractDesk.split;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Fill;
@@ -406,7 +406,9 @@ class ValuesInTimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A lone partial change with no time is taken for a new edit", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A lone partial change with no time is taken for a new edit",
+            withExceptions = AssertionError.class)
     void aPartialChangeThatIsReplayedWithNoTimeUndoesNothing() {
         desk.clock(300);
         Stream.of("0.3", "0.5", "0.3").forEach(rate -> outcomeOfLone(Rows.terms("X long_rate=" + rate)));

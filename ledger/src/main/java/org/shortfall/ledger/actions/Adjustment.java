@@ -36,7 +36,8 @@ public record Adjustment(
         if (since.isEmpty() || override == null) {
             return withOverride(override);
         }
-        return new Adjustment(splits == null ? null : splits.withOverrideLowered(override, since), override, settlement, since);
+        return new Adjustment(
+                splits == null ? null : splits.withOverrideLowered(override, since), override, settlement, since);
     }
 
     public Adjustment settledAt(Settlement expiry) {

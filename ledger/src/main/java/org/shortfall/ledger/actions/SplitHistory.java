@@ -1,8 +1,5 @@
 package org.shortfall.ledger.actions;
 
-import org.shortfall.model.Limits;
-import org.shortfall.model.Dividend;
-import org.shortfall.model.PriceOverride;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +7,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.PriceOverride;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
@@ -194,7 +194,10 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
     }
 
     private long paidIn(int era, List<Dividend> dividends) {
-        return dividends.stream().filter(each -> eraAt(each.exTimeNs()) == era).mapToLong(Dividend::amount).sum();
+        return dividends.stream()
+                .filter(each -> eraAt(each.exTimeNs()) == era)
+                .mapToLong(Dividend::amount)
+                .sum();
     }
 
     /** The present shares have a new opening price, which any tick replaces. */

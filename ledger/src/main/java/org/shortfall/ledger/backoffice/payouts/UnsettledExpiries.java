@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -26,6 +27,11 @@ import org.shortfall.model.naming.OsiSymbol;
 public final class UnsettledExpiries {
     /** The first market of a date opens this long before midnight in UTC. A contract outside America may expire from then on. */
     private static final long FIRST_OPENING_NS = Duration.ofHours(4).toNanos();
+
+    private static final long RECENT_NS = Duration.ofMinutes(30).toNanos();
+
+    /** Those in dollars are looked at on the minute, and not at each tick. */
+    private static final long STEP_NS = Duration.ofMinutes(1).toNanos();
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -60,16 +66,49 @@ public final class UnsettledExpiries {
             // Entries of terms that have changed since would otherwise stay for ever.
             early = null;
             state.instruments.forEachListed(this::review);
-        } else if (nextEarlyNs(Math.min(beforeNs, nowNs)) <= Math.max(beforeNs, nowNs)) {
+            return;
+        }
+        if (beforeNs / STEP_NS != nowNs / STEP_NS) {
+            inDollarsOnLastDay().toList().forEach(due -> review(due.instrument));
+        }
+        if (nextEarlyNs(Math.min(beforeNs, nowNs)) <= Math.max(beforeNs, nowNs)) {
             List.copyOf(early().subSet(after(Math.min(beforeNs, nowNs)), after(Math.max(beforeNs, nowNs)))).stream()
                     .filter(due -> state.instruments.isListed(due.instrument) && earlyNs(due.instrument) == due.timeNs)
                     .forEach(due -> review(due.instrument));
         }
     }
 
+    private Stream<Due> inDollarsOnLastDay() {
+        long nowNs = state.calendar.nowNs();
+        return state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE)
+                ? early().subSet(after(nowNs - 2 * Times.NS_PER_DAY), after(nowNs)).stream()
+                        .filter(due -> state.instruments.isListed(due.instrument)
+                                && earlyNs(due.instrument) == due.timeNs
+                                && isInDollars(due.instrument))
+                : Stream.empty();
+    }
+
+    private boolean isInDollars(int id) {
+        return state.instruments.get(id).terms().currency() == Terms.USD;
+    }
+
+    /** Most contracts in dollars are American, and a recent price shows that one still trades. */
+    private boolean stillTrades(int id) {
+        long pricedNs = state.prices.manual.marketPricedNs(id);
+        return isInDollars(id) && (pricedNs == 0 || state.calendar.nowNs() - pricedNs < RECENT_NS);
+    }
+
     /** When time alone may next raise a doubt. */
     public long nextReviewNs() {
-        return Math.min(JournalDays.startNs(today() + 1), nextEarlyNs(state.calendar.nowNs()));
+        long nowNs = state.calendar.nowNs();
+        boolean anyOnLastDay =
+                state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE) && hasLastDayBegun(today(), nowNs);
+        return Math.min(
+                anyOnLastDay ? (nowNs / STEP_NS + 1) * STEP_NS : JournalDays.startNs(today() + 1), nextEarlyNs(nowNs));
+    }
+
+    private boolean hasLastDayBegun(long day, long nowNs) {
+        return nextEarlyNs(day * Times.NS_PER_DAY - FIRST_OPENING_NS - 1) <= nowNs;
     }
 
     public void review(int id) {
@@ -101,7 +140,7 @@ public final class UnsettledExpiries {
         } else if (definition.terms().kind().isOption()
                 && state.adjustments.isSettled(definition.terms().underlying())) {
             return Phrase.of(Wording.UNDERLYING_SETTLED);
-        } else if (!isDueEarly) {
+        } else if (!isDueEarly || (statedNs(id) == null && stillTrades(id))) {
             return null;
         }
         Long statedNs = statedNs(id);
