@@ -27,7 +27,6 @@ def follow(path: Path, feed: Feed) -> None:
         while True:
             now = datetime.now(timezone.utc)
             *lines, unfinished = (unfinished + source.read()).split("\n")
-            # Only an instrument's last line is a tick, as at equal times a node takes the higher price.
             for instrument, price in dict(parse(line) for line in lines if line.strip()).items():
                 feed.tick(instrument, price, now)
             feed.complete_to(now)

@@ -164,6 +164,20 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(read_at("99.01", stale=False).equity, Decimal("-9.90"))
         self.assertEqual(read_at("-5", stale=True).equity, Decimal("-9.90"))
         self.assertEqual(read_at("101", stale=False).equity, 10)
+        self.assertEqual(read_at("99999999999", stale=True).equity, 10)
+        for price, name in enumerate(["BRK\u2011B", "X" * 300], 102):
+            feed.tick(name, Decimal(1), now())
+            self.assertEqual(read_at("-5", stale=True).stale, True)
+            self.assertEqual(read_at(str(price), stale=False).equity, 10 * (price - 100))
+
+        def equity() -> Decimal:
+            feed.complete_to(now())
+            return known(client.read("HOLDER")).equity
+
+        same_time = now()
+        for price in (104, 101, 102):
+            feed.tick("FED", Decimal(price), same_time)
+        wait_for("the last price of that time", lambda: equity() == 20)
         feed.close()
         wait_for("the answer to go stale", lambda: known(client.read("HOLDER")).stale)
 

@@ -10,8 +10,12 @@ class Unavailable(ShortfallError):
 
 
 class Rejected(ShortfallError):
-    """A node refused the request, and nothing changed. `status` is the HTTP status, such as 403 for a missing role."""
+    """A node refused the request, and nothing changed. `status` is the HTTP status, such as 403 for a missing role.
 
-    def __init__(self, status: int, message: str) -> None:
+    `row` is the row at fault, counting from 1, if the node named one.
+    """
+
+    def __init__(self, status: int, message: str, row: int | None = None) -> None:
         super().__init__(message)
         self.status = status
+        self.row = row

@@ -108,10 +108,11 @@ class Sites:
         if response.status >= 500:
             raise SiteFailure(f"{response.status} {response.data.decode(errors='replace').strip()}")
         try:
-            message = json.loads(response.data)["error"]
+            refusal = json.loads(response.data)
+            message = refusal["error"]
         except (ValueError, KeyError, TypeError):
             raise SiteFailure(f"{response.status} from a server that is not a Shortfall node") from None
-        raise Rejected(response.status, message)
+        raise Rejected(response.status, message, refusal.get("row"))
 
     def call(self, path: str, parameters: Parameters, body: bytes | None, silence_s: float, timeout_s: float) -> Reply:
         """Leaves a node that is silent for `silence_s`. That doubles with each round, so a slow cluster still answers."""

@@ -1,9 +1,9 @@
 package org.shortfall.client;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
@@ -22,58 +22,70 @@ record RawFeedMessage(FeedMessage header, TickColumns ticks) {
                 part -> part(part, part == parts - 1, routers.getFirst().dictionary()));
         boolean someAnswer =
                 routers.stream().anyMatch(router -> router.choice().home().isAnswering());
-        Handler<List<FeedOutcome>> everyShard = new EveryShard<>(
-                routers.size(),
-                (first, next) -> Stream.concat(first.stream(), next.stream()).toList(),
-                concluding(handler));
+        List<CompletableFuture<FeedOutcome>> awaited = new ArrayList<>();
+        List<ShardRouter> silent = new ArrayList<>();
         for (ShardRouter router : routers) {
             NodeLink home = router.choice().home();
-            CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
             if (!someAnswer || home.isAnswering() || home.isOpeningForTheFirstTime()) {
-                var _ = outcome.whenComplete((taken, failure) -> {
-                    if (failure instanceof ShortfallException known) {
-                        everyShard.onFailure(0, known);
-                    } else {
-                        everyShard.onResult(0, List.of(taken));
-                    }
-                });
-            } else if (home.isOpen()) {
-                // It gets the message when it wakes, and reports any gap to a later one.
-                everyShard.onResult(0, List.of());
+                awaited.add(sendTo(router, messages));
             } else {
-                everyShard.onFailure(0, ShortfallException.unavailable(home.describe()));
-                continue;
+                silent.add(router);
             }
-            Handler<FeedOutcome> everyPart = new EveryShard<>(parts, RawFeedMessage::graver, Gathered.into(outcome));
-            for (FeedMessage message : messages) {
-                router.start(new PublishCall(router, message, everyPart));
+        }
+        var _ = CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> conclude(awaited, silent, messages, handler));
+    }
+
+    /**
+     * A refusal says that no price changed. So a silent node gets the message only if no other has refused it, as a tick that
+     * is in the future now may not be when that node wakes.
+     */
+    private static void conclude(
+            List<CompletableFuture<FeedOutcome>> awaited,
+            List<ShardRouter> silent,
+            FeedMessage[] messages,
+            Handler<FeedOutcome> handler) {
+        FeedOutcome gravest = FeedOutcome.ACCEPTED;
+        ShortfallException failure = null;
+        boolean isTaken = false;
+        for (CompletableFuture<FeedOutcome> each : awaited) {
+            if (!each.isCompletedExceptionally()) {
+                gravest = graver(gravest, each.resultNow());
+                isTaken |= each.resultNow().status() == FeedOutcome.Status.ACCEPTED;
+            } else if (failure == null || failure.reason() != ShortfallException.Reason.UNAVAILABLE) {
+                failure = (ShortfallException) each.exceptionNow();
             }
+        }
+        if (gravest.status() != FeedOutcome.Status.REFUSED) {
+            for (ShardRouter router : silent) {
+                if (router.choice().home().isOpen()) {
+                    // It reports any gap to a later message.
+                    var _ = sendTo(router, messages);
+                } else {
+                    failure = ShortfallException.unavailable(
+                            router.choice().home().describe());
+                }
+            }
+        } else if (isTaken) {
+            failure = ShortfallException.unavailable(
+                    gravest.cause() + "; another shard has taken the message, so send an image");
+        }
+        // A shard that needs an image takes nothing until it gets one, however long another is down.
+        if (failure == null || gravest.status() == FeedOutcome.Status.GAP) {
+            handler.onResult(0, gravest);
+        } else {
+            handler.onFailure(0, isTaken ? failure.despite("another shard has taken it") : failure);
         }
     }
 
-    /** A refusal says that no price changed, which is untrue if another shard has taken the message. */
-    private static Handler<List<FeedOutcome>> concluding(Handler<FeedOutcome> handler) {
-        return new Handler<>() {
-            @Override
-            public void onResult(int index, List<FeedOutcome> shards) {
-                FeedOutcome gravest =
-                        shards.stream().reduce(RawFeedMessage::graver).orElseThrow();
-                if (gravest.status() == FeedOutcome.Status.REFUSED
-                        && shards.stream().anyMatch(shard -> shard.status() == FeedOutcome.Status.ACCEPTED)) {
-                    handler.onFailure(
-                            index,
-                            ShortfallException.unavailable(
-                                    gravest.cause() + "; another shard has taken the message, so send an image"));
-                } else {
-                    handler.onResult(index, gravest);
-                }
-            }
-
-            @Override
-            public void onFailure(int index, ShortfallException failure) {
-                handler.onFailure(index, failure);
-            }
-        };
+    private static CompletableFuture<FeedOutcome> sendTo(ShardRouter router, FeedMessage[] messages) {
+        CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
+        Handler<FeedOutcome> everyPart =
+                new EveryShard<>(messages.length, RawFeedMessage::graver, Gathered.into(outcome));
+        for (FeedMessage message : messages) {
+            router.start(new PublishCall(router, message, everyPart));
+        }
+        return outcome;
     }
 
     private FeedMessage part(int part, boolean last, Dictionary dictionary) {

@@ -117,8 +117,12 @@ final class TickTable {
         if (price > 0 && replaces(slot, price, timeNs)) {
             set(slot, price, timeNs);
         }
-        if (isLatest && (price <= 0 || latest == lowSlot)) {
+        if (isLatest && price <= 0) {
             set(lowSlot == NO_SLOT ? addLowSlot(slot) : lowSlot, price, timeNs);
+        } else if (isLatest && lowSlot != NO_SLOT) {
+            // A slow node may still be owed the low slot, and would take an older price there for a correction.
+            cells[2 * lowSlot] = price;
+            cells[2 * lowSlot + 1] = timeNs;
         }
     }
 
@@ -210,7 +214,7 @@ final class TickTable {
     /** Sets every slot that has a tick. One may have been made for a handle alone. */
     void findTicked(BitSet ticked) {
         for (int slot = 0; slot < size(); slot++) {
-            if (timeNs(slot) != NO_TIME) {
+            if (low.get(slot) ? price(slot) <= 0 : timeNs(slot) != NO_TIME) {
                 ticked.set(slot);
             }
         }

@@ -10,6 +10,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.LaterTokenException;
+import org.shortfall.protocol.FeedOutcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,10 @@ final class HttpFailure extends RuntimeException {
     /** Rows count from 1. */
     static HttpFailure inRow(int row, InvalidInputException cause) {
         return new HttpFailure(HttpResponseStatus.BAD_REQUEST, "row " + row + ": " + cause.getMessage(), row, "");
+    }
+
+    static HttpFailure ofRefused(FeedOutcome outcome) {
+        return new HttpFailure(HttpResponseStatus.BAD_REQUEST, outcome.cause(), outcome.row(), "");
     }
 
     static HttpFailure wrongMethod(String path, HttpMethod method, String allowedMethods) {

@@ -370,7 +370,7 @@ record InputEndpoints(
             case ACCEPTED ->
                 HttpReply.ok(Json.object("status", outcome.status()).with("token", after));
             case GAP -> new HttpFailure(HttpResponseStatus.CONFLICT, outcome.cause()).reply();
-            case REFUSED -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, outcome.cause()).reply();
+            case REFUSED -> HttpFailure.ofRefused(outcome).reply();
         };
     }
 }

@@ -29,8 +29,8 @@ public interface LedgerListener {
     /** The instruments that their own feeds do not name, those of them whose marks are disputed, and those that are settled. It comes before the epoch that changed them. */
     default void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {}
 
-    /** The instrument's prices from before this time are lowered by a dividend. */
-    default void wentEx(int instrument, long exTimeNs) {}
+    /** The instrument's latest tick is this price less the dividends that have gone ex since. */
+    default void wentEx(int instrument, long quote) {}
 
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}

@@ -22,7 +22,6 @@ final class EpochCutter {
     private final EpochPacer pacer;
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
-    private final Omissions omissions;
     private final DoubtedPrices doubts;
     private final Watermarks proposed;
     private final Watermarks journaled;
@@ -39,7 +38,6 @@ final class EpochCutter {
         output = desk.output;
         journaled = desk.journaled;
         mentions = desk.mentions;
-        omissions = desk.omissions;
         doubts = desk.doubts;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
@@ -49,12 +47,13 @@ final class EpochCutter {
     /**
      * Cuts an epoch if anything changed, or if {@code wanted}.
      *
-     * @param vouched watermarks that cover only marks that are in the table or committed
+     * @param claim its watermarks cover only marks that are in the table or committed
      */
-    void cut(List<Watermark> vouched, boolean hasFutureMark, boolean wanted, long nowNs) {
+    void cut(Coverage.Claim claim, boolean hasFutureMark, boolean wanted, long nowNs) {
+        List<Watermark> vouched = claim.watermarks();
         if (hasFutureMark || undating) {
             undateIfClockIsProved(vouched, nowNs);
-            cutMarks(List.of(), List.of(), wanted, nowNs);
+            cutMarks(List.of(), List.of(), claim.drops(), wanted, nowNs);
             return;
         }
         datesLastPlausibleAtNs = nowNs;
@@ -65,7 +64,7 @@ final class EpochCutter {
                 advanced.add(watermark);
             }
         }
-        cutMarks(advanced, mentions.takeForEpoch(nowNs), wanted, nowNs);
+        cutMarks(advanced, mentions.takeForEpoch(nowNs), claim.drops(), wanted, nowNs);
     }
 
     /** A cut with more marks than this is split into several epochs. */
@@ -78,13 +77,14 @@ final class EpochCutter {
         proposed.clear();
     }
 
-    private void cutMarks(List<Watermark> watermarks, List<Mentions> named, boolean wanted, long nowNs) {
+    private void cutMarks(
+            List<Watermark> watermarks, List<Mentions> named, List<Mentions> drops, boolean wanted, long nowNs) {
         List<Marks> parts = table.takeUnsent(mostMarks(output));
         for (Marks part : parts.subList(0, parts.size() - 1)) {
-            propose(Epoch.KEEP_DATES, part, List.of(), List.of(), nowNs);
+            propose(Epoch.KEEP_DATES, part, List.of(), List.of(), List.of(), nowNs);
         }
-        if (wanted || parts.getLast().size() > 0 || !watermarks.isEmpty() || !named.isEmpty()) {
-            propose(Epoch.KEEP_DATES, parts.getLast(), watermarks, named, nowNs);
+        if (wanted || parts.getLast().size() > 0 || !watermarks.isEmpty() || !named.isEmpty() || !drops.isEmpty()) {
+            propose(Epoch.KEEP_DATES, parts.getLast(), watermarks, named, drops, nowNs);
         }
     }
 
@@ -99,25 +99,21 @@ final class EpochCutter {
         boolean feedsAgree = journaled.all().stream().allMatch(watermark -> watermark.timeNs() <= limitNs);
         if (nowNs - datesLastPlausibleAtNs >= (feedsAgree ? UNDATE_AFTER_NS : AnchoredClock.EVIDENCE_LASTS_NS)) {
             undating = true;
-            propose(limitNs, Marks.NONE, List.of(), List.of(), nowNs);
+            propose(limitNs, Marks.NONE, List.of(), List.of(), List.of(), nowNs);
         }
     }
 
     private void propose(
-            long undateAfterNs, Marks marks, List<Watermark> watermarks, List<Mentions> named, long nowNs) {
+            long undateAfterNs,
+            Marks marks,
+            List<Watermark> watermarks,
+            List<Mentions> named,
+            List<Mentions> drops,
+            long nowNs) {
         long wallNs = time.epochNs(nowNs);
         pacer.proposed(nowNs);
         output.propose(
                 term,
-                new Epoch(
-                        wallNs,
-                        boot,
-                        nowNs,
-                        undateAfterNs,
-                        marks,
-                        watermarks,
-                        named,
-                        omissions.take(),
-                        doubts.takeDue(nowNs)));
+                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks, watermarks, named, drops, doubts.takeDue(nowNs)));
     }
 }

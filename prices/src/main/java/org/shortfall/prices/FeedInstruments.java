@@ -118,6 +118,10 @@ final class FeedInstruments {
         return id != UNDEFINED && assignments.feedOf(id) != FeedAssignments.NO_FEED;
     }
 
+    String feedNameOf(int id) {
+        return assignments.name(assignments.feedOf(id));
+    }
+
     boolean admits(int id, long price) {
         return price > 0 || (price == 0 ? !currencies.get(id) : mayBeNegative.get(id));
     }

@@ -2,7 +2,6 @@ package org.shortfall.prices;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,12 +13,10 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Limits;
 import org.shortfall.prices.HeldTicks.Held;
-import org.shortfall.prices.PeerMessage.Disputed;
 import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
 
 /** Checks this site's feed messages and passes on the ticks of defined instruments. */
@@ -41,38 +38,33 @@ final class FeedIntake {
     private final Map<String, LocalFeed> feeds = new TreeMap<>();
     private final MessageParts unfinished = new MessageParts();
     private final HeldTicks held = new HeldTicks();
-    private final Disputes disputes;
-    private final DoubtedPrices doubts;
 
-    /** By instrument, the ex time of its latest dividend. The journal has another price for any earlier tick. */
-    final Map<Integer, Long> exTimesNs = new HashMap<>();
+    final Ties ties;
 
-    FeedIntake(
-            FeedInstruments catalogue,
-            MarkTable table,
-            Watermarks journaled,
-            Consumer<Arrival> arrivals,
-            MentionTracker mentions,
-            Timekeeper time,
-            Disputes disputes,
-            DoubtedPrices doubts) {
-        this.doubts = doubts;
-        this.disputes = disputes;
-        this.mentions = mentions;
-        this.catalogue = catalogue;
-        this.table = table;
-        this.journaled = journaled;
+    FeedIntake(DeskState desk, Disputes disputes, Consumer<Arrival> arrivals) {
+        mentions = desk.mentions;
+        catalogue = desk.catalogue;
+        table = desk.table;
+        journaled = desk.journaled;
+        time = desk.time;
         this.arrivals = arrivals;
-        this.time = time;
+        ties = new Ties(desk, disputes, feeds, (id, price, timeNs) -> passOne(id, price, timeNs, List.of()));
     }
 
     /** Every part of a message is checked before any is taken, so that a refusal changes nothing. */
     FeedOutcome take(FeedMessage message, long nowNs) {
         List<FeedMessage> parts = unfinished.add(message);
-        for (FeedMessage part : parts.size() > 1 ? parts : List.<FeedMessage>of()) {
-            if (faultIn(part, withinReach(part, _ -> {}), nowNs) != null) {
-                return takePart(part, nowNs);
+        if (!feeds.containsKey(message.feed())) {
+            dropUnusedFeeds(nowNs);
+        }
+        int rowsBefore = 0;
+        for (FeedMessage part : parts) {
+            String fault = faultIn(part, rowsBefore, nowNs);
+            if (fault != null) {
+                feedOrBlank(message.feed()).refused++;
+                return FeedOutcome.refused(fault);
             }
+            rowsBefore += part.ticks().size();
         }
         FeedOutcome outcome = FeedOutcome.ACCEPTED;
         for (FeedMessage part : parts) {
@@ -82,17 +74,9 @@ final class FeedIntake {
     }
 
     private FeedOutcome takePart(FeedMessage message, long nowNs) {
-        if (!feeds.containsKey(message.feed())) {
-            dropUnusedFeeds(nowNs);
-        }
         LocalFeed feed = feedOrBlank(message.feed());
         BitSet passedOver = new BitSet();
         Ticks ticks = withinReach(message, passedOver::set);
-        String fault = faultIn(message, ticks, nowNs);
-        if (fault != null) {
-            feed.refused++;
-            return FeedOutcome.refused(fault);
-        }
         LocalFeed.Order order = feed.orderOf(message);
         if (order == LocalFeed.Order.GAP) {
             feed.gaps++;
@@ -102,23 +86,34 @@ final class FeedIntake {
         }
         if (order == LocalFeed.Order.REPEAT) {
             // An image may have dropped its instruments since, so it names none.
-            return pass(ticks, feed, List.of(), Reach.of(message));
+            return pass(withoutTies(ticks), feed, List.of(), message);
         }
         feeds.put(message.feed(), feed);
         if (message.image() && message.part() == 0) {
+            if (!feed.isContinuedBy(message)) {
+                Integer bit = catalogue.feeds().get(message.feed());
+                feed.broke(mentions.namedBy(message.feed()), bit == null ? 0 : journaled.timeNs(bit, nowNs));
+            }
             mentions.forgetFeed(message.feed());
             held.forgetMentionsBy(message.feed());
         }
-        // An image from before what the site has heard already corrects nothing.
-        boolean isOld = message.image() && !message.conflated() && message.watermarkNs() < feed.watermarkNs();
         feed.advance(message, nowNs);
         passedOver.stream().forEach(id -> passOver(message.feed(), id));
         time.feedReached(message.watermarkNs(), nowNs);
-        return pass(
-                isOld ? ticks : withCorrectionsDated(message, ticks, feed.latest, nowNs),
-                feed,
-                List.of(message.feed()),
-                Reach.of(message));
+        if (message.image() && message.last()) {
+            mentions.imageEnded();
+        }
+        return pass(ties.dated(message, ticks, feed, nowNs), feed, List.of(message.feed()), message);
+    }
+
+    /** A repeat has lost its place in the feed's order, so it may not replace a price of the same time. */
+    private Ticks withoutTies(Ticks ticks) {
+        BitSet rows = new BitSet();
+        for (int row = 0; row < ticks.size(); row++) {
+            int id = catalogue.idOf(ticks, row);
+            rows.set(row, !catalogue.isDefined(id) || !Corrections.mayTie(ticks.timeNs(row), table.standingTimeNs(id)));
+        }
+        return ticks.only(rows);
     }
 
     /** Refusing the whole message instead would stop a feed whenever one of its instruments moved to another. */
@@ -147,169 +142,6 @@ final class FeedIntake {
         if (feed != null && feed.passedOver.get(id)) {
             feed.retract();
         }
-    }
-
-    /** A late copy's image may have the very price that the journal's corrects. */
-    private boolean isBehindTheJournal(FeedMessage message) {
-        Integer bit = catalogue.feeds().get(message.feed());
-        return bit == null || journaled.covers(bit, message.watermarkNs() + 1);
-    }
-
-    /** A publisher that conflates has dated its own corrections, but knows nothing from before its start. */
-    private Ticks withCorrectionsDated(FeedMessage message, Ticks ticks, FeedTicks latest, long nowNs) {
-        boolean isLatest = message.conflated() || message.image();
-        boolean mayCorrectTheJournal = !isBehindTheJournal(message);
-        Map<Integer, Integer> disputedRows = new TreeMap<>();
-        BitSet unseen = new BitSet();
-        Map<Integer, Long> datesByRow = new HashMap<>();
-        for (int row = nextUnusual(message, ticks, latest, 0);
-                row < ticks.size();
-                row = nextUnusual(message, ticks, latest, row + 1)) {
-            int id = catalogue.idOf(ticks, row);
-            long price = ticks.price(row);
-            if (!catalogue.isDefined(id) || !catalogue.admits(id, price)) {
-                continue;
-            }
-            long sourceNs = ticks.timeNs(row);
-            boolean isFirstWord = isLatest && (message.image() ? latest.timeNs(id) < sourceNs : !latest.knows(id));
-            boolean meetsTheJournal = (isFirstWord || latest.isCorrectedBy(id, price, sourceNs))
-                    && Corrections.mayDate(sourceNs, table.journaledTimeNs(id));
-            if (meetsTheJournal && mayCorrectTheJournal && isFirstWord && price == table.journaledPrice(id)) {
-                latest.follow(id, sourceNs, table);
-            }
-            long timeNs = latest.date(id, price, sourceNs, isLatest);
-            if (meetsTheJournal && price == latest.price(id) && price != table.journaledPrice(id)) {
-                boolean isUnseen = isFirstWord
-                        && sourceNs >= exTimesNs.getOrDefault(id, Long.MIN_VALUE)
-                        && !ownFeedOf(id).equals(Instrument.MANUAL_FEED);
-                // A higher price would win the tie with the journal's, and a lower one would be ignored.
-                boolean isDisputed = table.isJournaled(id, price, timeNs)
-                        ? mayCorrectTheJournal && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs))
-                        : isUnseen && ownFeedOf(id).equals(message.feed()) && !hasAFeedTheJournals(id);
-                if (isDisputed) {
-                    disputedRows.put(id, row);
-                    unseen.set(id, isUnseen);
-                    latest.unproven.set(id, isUnseen);
-                }
-            }
-            if (latest.unproven.get(id)) {
-                // Dated just before the journal's mark, the tick still names its instrument and replaces nothing.
-                timeNs = Math.min(timeNs, table.journaledTimeNs(id) - 1);
-            }
-            if (timeNs != sourceNs) {
-                datesByRow.put(row, timeNs);
-            }
-        }
-        if (!disputedRows.isEmpty()) {
-            Marks.Builder disputed = new Marks.Builder(disputedRows.size());
-            BitSet outdated = new BitSet();
-            disputedRows.forEach((id, row) -> {
-                disputed.add(id, ticks.price(row), ticks.timeNs(row));
-                outdated.set(id, table.hasReplaced(id, ticks.price(row), ticks.timeNs(row)));
-            });
-            disputes.raise(message.feed(), disputed.build(), outdated, unseen, nowNs);
-        }
-        return ticks.withTimes(datesByRow);
-    }
-
-    /** Takes the plain ticks from this row on, and returns the first row that may be a correction, or the number of rows. */
-    private int nextUnusual(FeedMessage message, Ticks ticks, FeedTicks latest, int from) {
-        int row = from;
-        while (row < ticks.size()) {
-            if (row % InstrumentRows.AT_ONCE == 0) {
-                table.rows.prefetch(ticks, row);
-            }
-            int end = Math.min(ticks.size(), row - row % InstrumentRows.AT_ONCE + InstrumentRows.AT_ONCE);
-            row = message.image() ? row : latest.takePlain(ticks, row, end);
-            if (row < end) {
-                break;
-            }
-        }
-        return row;
-    }
-
-    private String ownFeedOf(int id) {
-        return catalogue.assignments.name(catalogue.assignments.feedOf(id));
-    }
-
-    /** Whether the journal's tick of this time may be from the instrument's own feed, if the sender is another. */
-    private boolean mayBeOfItsOwnFeed(int id, String sender, long sourceNs) {
-        String own = ownFeedOf(id);
-        LocalFeed copy = feeds.get(own);
-        return !own.equals(sender)
-                && !own.equals(Instrument.MANUAL_FEED)
-                && (copy == null || !copy.latest.knows(id) || copy.latest.timeNs(id) >= sourceNs);
-    }
-
-    /**
-     * The instruments of a peer's question whose ticks this site takes for old. A dead copy knows only what it has seen.
-     * A live one would also have had a correction that came since.
-     */
-    BitSet outdatedAmong(Disputed question, long nowNs) {
-        LocalFeed feed = feedOrBlank(question.feed());
-        Marks ticks = question.ticks();
-        BitSet outdated = new BitSet();
-        for (int row = 0; row < ticks.size(); row++) {
-            int id = ticks.instrument(row);
-            long price = ticks.price(row);
-            long sourceNs = ticks.timeNs(row);
-            boolean hasLostToAnotherFeed = feed.latest.has(id, price, sourceNs)
-                    && isOutranked(feed, id)
-                    && hasAFeedTheJournals(id)
-                    && !disputes.isOpenOn(question.feed());
-            outdated.set(
-                    id,
-                    hasLostToAnotherFeed
-                            || table.hasReplaced(id, price, sourceNs)
-                            || feed.latest.hasReplaced(id, price, sourceNs)
-                            || (feed.isLive(nowNs) && feed.latest.mayHaveMissed(id, price, sourceNs)));
-        }
-        return outdated;
-    }
-
-    /** Whether the journal has another price for the time of this copy's latest tick, and that price wins. */
-    private boolean isOutranked(LocalFeed feed, int id) {
-        return feed.latest.isCorrectedBy(id, table.journaledPrice(id), table.journaledTimeNs(id))
-                && (feed.latest.unproven.get(id)
-                        || table.isJournaled(id, feed.latest.price(id), feed.latest.timeNs(id)));
-    }
-
-    private boolean hasAFeedTheJournals(int id) {
-        return feeds.values().stream()
-                .anyMatch(feed -> feed.latest.has(id, table.journaledPrice(id), table.journaledTimeNs(id)));
-    }
-
-    /** Of the disputed ticks that no site takes for old, passes on those seen to be corrections, and doubts the others' marks. */
-    void settleDisputes(long nowNs) {
-        for (Disputes.Dispute dispute : disputes.takeSettled(nowNs)) {
-            LocalFeed feed = feeds.get(dispute.question().feed());
-            Marks ticks = dispute.question().ticks();
-            BitSet unproven = new BitSet();
-            for (int row = 0; feed != null && row < ticks.size(); row++) {
-                int id = ticks.instrument(row);
-                long sourceNs = ticks.timeNs(row);
-                // The feed may have said more meanwhile.
-                long price = feed.latest.price(id);
-                if (!Corrections.mayDate(sourceNs, feed.latest.timeNs(id))
-                        || !Corrections.mayDate(sourceNs, table.journaledTimeNs(id))
-                        || !isOutranked(feed, id)
-                        || (dispute.outdated().get(id) && price == ticks.price(row))) {
-                    continue;
-                }
-                if (dispute.unseen().get(id) && price == ticks.price(row)) {
-                    unproven.set(id);
-                    doubts.add(id);
-                } else {
-                    feed.latest.follow(id, sourceNs, table);
-                    passOne(id, price, feed.latest.date(id, price, sourceNs, true), List.of());
-                }
-            }
-            mentions.contest(dispute.question().feed(), unproven);
-        }
-        mentions.endContests((name, id) -> {
-            LocalFeed feed = feeds.get(name);
-            return feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id);
-        });
     }
 
     /**
@@ -358,11 +190,23 @@ final class FeedIntake {
         catalogue.feeds().forEach((name, bit) -> {
             LocalFeed feed = feeds.get(name);
             Watermark watermark = feed == null ? null : feed.watermark(bit, catalogue.assignments.digest(bit));
-            if (watermark != null && !disputes.isOpenOn(name)) {
+            if (watermark != null && !ties.isOpenOn(name, feed)) {
                 watermarks.add(watermark);
             }
         });
         return watermarks;
+    }
+
+    /** A mask of the feeds whose copies may name an instrument without having passed on its latest price. */
+    long unsettledFeeds() {
+        long mask = 0;
+        for (Map.Entry<String, Integer> each : catalogue.feeds().entrySet()) {
+            LocalFeed feed = feeds.get(each.getKey());
+            if (feed != null && (feed.isReplaying() || ties.isOpenOn(each.getKey(), feed))) {
+                mask |= 1L << each.getValue();
+            }
+        }
+        return mask;
     }
 
     Map<String, LocalFeed> feeds() {
@@ -391,7 +235,7 @@ final class FeedIntake {
         unused.forEach(mentions::forgetFeed);
     }
 
-    private @Nullable String faultIn(FeedMessage message, Ticks ticks, long nowNs) {
+    private @Nullable String faultIn(FeedMessage message, int rowsBefore, long nowNs) {
         if (message.feed().equals(Instrument.MANUAL_FEED)) {
             return "no feed may be named " + Instrument.MANUAL_FEED + ", which stands for an instrument priced by hand";
         }
@@ -404,13 +248,18 @@ final class FeedIntake {
             return "the message " + bounds.describeFuture(message.watermarkNs(), nowNs);
         }
 
-        boolean suspect = ticks.latestNs() > limitNs || !ticks.areAllPositive();
-        for (int row = 0; suspect && row < ticks.size(); row++) {
+        if (message.ticks().latestNs() <= limitNs
+                && (message.conflated() || message.ticks().areAllPositive())) {
+            return null;
+        }
+        Ticks ticks = catalogue.resolve(message.ticks());
+        BitSet beyond = Reach.of(message).beyond(ticks, catalogue);
+        for (int row = beyond.nextClearBit(0); row < ticks.size(); row = beyond.nextClearBit(row + 1)) {
             if (ticks.timeNs(row) > limitNs) {
                 return describe(ticks, row) + " " + bounds.describeFuture(ticks.timeNs(row), nowNs);
             }
             if (!message.conflated() && hasImpossiblePrice(ticks, row)) {
-                return describeImpossible(ticks, row);
+                return FeedOutcome.inRow(rowsBefore + row + 1, describeImpossible(ticks, row));
             }
         }
         return null;
@@ -438,12 +287,14 @@ final class FeedIntake {
     }
 
     /** @param sender the feed's name, or none if the ticks name no instrument */
-    private FeedOutcome pass(Ticks ticks, LocalFeed feed, List<String> sender, Reach reach) {
+    private FeedOutcome pass(Ticks ticks, LocalFeed feed, List<String> sender, FeedMessage message) {
         if (areAllPossible(ticks)
                 && ((!sender.isEmpty() && passRoutine(ticks, sender.getFirst())) || passDefined(ticks, sender))) {
             feed.ticks += ticks.size();
             return FeedOutcome.ACCEPTED;
         }
+        HeldTicks.Source source = new HeldTicks.Source(
+                message.feed(), Reach.of(message), message.conflated() || message.image(), feed.isInSequence());
         int refusedRow = -1;
         int[] ids = new int[ticks.size()];
         BitSet defined = new BitSet();
@@ -463,7 +314,7 @@ final class FeedIntake {
                 defined.set(row);
             } else {
                 Object key = id == FeedInstruments.UNDEFINED ? ticks.literal(ticks.ref(row)) : Integer.valueOf(id);
-                feed.droppedATick |= !held.hold(key, new Held(ticks.price(row), ticks.timeNs(row), sender, reach));
+                feed.droppedATick |= !held.hold(key, new Held(ticks.price(row), ticks.timeNs(row), sender, source));
             }
         }
         passDefined(ticks.withInstruments(ids, List.of()).only(defined), sender);
@@ -517,13 +368,13 @@ final class FeedIntake {
 
     private void release(int id, Object key) {
         for (Held tick : held.take(key)) {
-            if (!tick.reach().includes(ownFeedOf(id))) {
+            if (!tick.source().reach().includes(catalogue.feedNameOf(id))) {
                 tick.feeds().forEach(feed -> passOver(feed, id));
             } else if (catalogue.admits(id, tick.price())) {
-                tick.feeds().stream()
-                        .map(feeds::get)
-                        .filter(Objects::nonNull)
-                        .forEach(feed -> feed.latest.date(id, tick.price(), tick.timeNs(), false));
+                tick.feeds().stream().map(feeds::get).filter(Objects::nonNull).forEach(feed -> {
+                    feed.latest.takeDated(id, tick.price(), tick.sourceNs(), tick.timeNs());
+                    feed.disagreements.watch(id);
+                });
                 passOne(id, tick.price(), tick.timeNs(), tick.feeds());
             } else {
                 // The held tick is invalid under the instrument's terms, and it has replaced the valid ticks that came

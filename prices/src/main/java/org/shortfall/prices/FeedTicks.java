@@ -20,7 +20,10 @@ final class FeedTicks {
     /** The journal had these instruments' latest ticks before this copy knew of them, so it has not seen what led to them. */
     private final BitSet joinedLate = new BitSet();
 
-    /** These instruments' latest ticks came in an image and contradict the journal's, so they are kept out of it. */
+    /** The copy has had a gap or a restart since these instruments' latest ticks, so its next need not follow them. */
+    private final BitSet beforeBreak = new BitSet();
+
+    /** These instruments' latest ticks may be older than the journal's of the same time, so they are kept out of it. */
     final BitSet unproven = new BitSet();
 
     /** The first feed to tick an instrument keeps its tick in the instrument's row, under this key. */
@@ -49,16 +52,18 @@ final class FeedTicks {
 
     /**
      * The fast path. Takes ticks from this row on, for as long as each is too long after its instrument's last to be a
-     * correction, and so keeps its own time. Returns the first row that it did not take, or {@code end}.
+     * correction, contradicts no mark of the journal, and so keeps its own time. Returns the first row that it did not take, or {@code end}.
      */
     int takePlain(Ticks ticks, int from, int end) {
-        boolean hasNotes = !joinedLate.isEmpty() || !unproven.isEmpty();
+        boolean hasNotes = !joinedLate.isEmpty() || !unproven.isEmpty() || !beforeBreak.isEmpty();
         for (int row = from; row < end; row++) {
             int id = ticks.ref(row);
             long timeNs = ticks.timeNs(row);
             if (!ownsRow(id)
                     || ticks.price(row) <= 0
-                    || !Corrections.isAfterAllDates(rows.get(id, FEED_TIME), timeNs)) {
+                    || !Corrections.isAfterAllDates(rows.get(id, FEED_TIME), timeNs)
+                    || (Corrections.mayTie(timeNs, rows.get(id, InstrumentRows.JOURNALED_TIME))
+                            && ticks.price(row) != rows.get(id, InstrumentRows.JOURNALED_PRICE))) {
                 return row;
             }
             rows.set(id, FEED_PRICE, ticks.price(row));
@@ -66,6 +71,7 @@ final class FeedTicks {
             if (hasNotes) {
                 joinedLate.clear(id);
                 unproven.clear(id);
+                beforeBreak.clear(id);
             }
         }
         return end;
@@ -93,7 +99,24 @@ final class FeedTicks {
             }
             set(id, price, timeNs);
         }
+        if (timeNs >= lastNs) {
+            beforeBreak.clear(id);
+        }
         return timeNs;
+    }
+
+    /** Takes a tick that was dated while it waited for its instrument's definition. */
+    void takeDated(int id, long price, long sourceNs, long timeNs) {
+        corrections.adopt(id, sourceNs, date(id, price, timeNs, false));
+    }
+
+    /** The copy's sequence has broken, after it had named these instruments. */
+    void broke(BitSet named) {
+        beforeBreak.or(named);
+    }
+
+    boolean isFromBeforeBreak(int id) {
+        return beforeBreak.get(id);
     }
 
     /** Whether this is another price for the time of the latest tick. */
@@ -108,24 +131,35 @@ final class FeedTicks {
 
     /** Whether the latest tick is of this time, however either was dated. */
     private boolean isAt(int id, long timeNs) {
-        return knows(id) && Corrections.mayDate(Math.min(timeNs, timeNs(id)), Math.max(timeNs, timeNs(id)));
+        return knows(id) && Corrections.mayTie(timeNs, timeNs(id));
     }
 
     /** Goes on from the journal's tick, which is of this source time. */
-    void follow(int id, long sourceNs, MarkTable journal) {
-        set(id, journal.journaledPrice(id), journal.journaledTimeNs(id));
+    void follow(int id, long sourceNs, long price, long timeNs) {
+        set(id, price, timeNs);
+        unproven.clear(id);
         corrections.adopt(id, sourceNs, timeNs(id));
         joinedLate.set(id);
     }
 
     /** Whether this copy has seen the feed take this tick back. */
     boolean hasReplaced(int id, long price, long sourceNs) {
-        return hasAnother(id, price, sourceNs) && takenBack.has(id, price, timeNs(id));
+        return hasAnother(id, price, sourceNs) && cameBefore(id, price);
+    }
+
+    /** Whether the copy had this price for the time of its latest tick, before that one. */
+    boolean cameBefore(int id, long price) {
+        return takenBack.has(id, price, timeNs(id));
+    }
+
+    /** The date of the copy's first price for the time of its latest tick. */
+    long firstNs(int id) {
+        return takenBack.firstNs(id, timeNs(id));
     }
 
     /** Whether this copy has another price for that time, and came too late to have seen this one before it. */
     boolean mayHaveMissed(int id, long price, long sourceNs) {
-        return hasAnother(id, price, sourceNs) && (joinedLate.get(id) || takenBack.firstNs(id, timeNs(id)) > sourceNs);
+        return hasAnother(id, price, sourceNs) && (joinedLate.get(id) || firstNs(id) > sourceNs);
     }
 
     private boolean hasAnother(int id, long price, long sourceNs) {

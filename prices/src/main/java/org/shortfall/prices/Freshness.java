@@ -71,6 +71,10 @@ public final class Freshness {
     private volatile long namedFeeds;
     private volatile long appliedEpoch = -1;
     private volatile long epochOfLastMention = -1;
+    private volatile Needed needed = new Needed(Long.MAX_VALUE, 0);
+
+    /** The ledger has been waiting since a monotonic time for an epoch of this wall time. */
+    private record Needed(long timeNs, long sinceNs) {}
 
     Freshness(Clock clock, Timekeeper time, FlaggedTicks flags) {
         this.flags = flags;
@@ -130,6 +134,23 @@ public final class Freshness {
             }
         }
         return false;
+    }
+
+    /**
+     * Whether something that only an epoch can journal, such as the end of a {@code good_until} or of a session's lease, has been
+     * due for longer than an answer may be old. Answers that use a feed show such a stall in their age, and no others do.
+     */
+    public boolean isEpochOverdue(long nowNs) {
+        Needed next = needed;
+        return next.timeNs < time.bounds().earlyNs(nowNs) - Timing.FRESH_NS
+                && nowNs - next.sinceNs > Timing.FRESH_NS
+                && (latest.epoch < 0 || nowNs - latest.appliedAtNs > Timing.FRESH_NS);
+    }
+
+    synchronized void epochNeededAt(long timeNs) {
+        if (timeNs != needed.timeNs) {
+            needed = new Needed(timeNs, clock.monotonicNs());
+        }
     }
 
     /** A mask of the feeds that some instrument names. */

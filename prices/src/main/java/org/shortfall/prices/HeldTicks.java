@@ -6,30 +6,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.Corrections;
 
 /**
  * The latest ticks of instruments that are not defined. Whether a sender may price one is not known until its feed is, so
  * senders that reach different feeds are kept apart.
  */
 final class HeldTicks {
-    /** @param feeds those that have named the instrument */
-    record Held(long price, long timeNs, List<String> feeds, Reach reach) {
-        private Held merge(Held other) {
-            // Of one feed's two ticks with the same time, the second is a correction.
-            boolean isCorrected = timeNs == other.timeNs && !other.feeds.isEmpty() && feeds.containsAll(other.feeds);
-            Held later = !isCorrected && Tick.supersedes(timeNs, price, other.timeNs, other.price) ? this : other;
-            List<String> all = feeds.containsAll(other.feeds)
+    /**
+     * The message that brought a tick.
+     *
+     * @param isLatest its sender knew of no later tick, whatever the dates say
+     * @param isInSequence it went on from the feed's last, with no gap, restart or replay
+     */
+    record Source(String feed, Reach reach, boolean isLatest, boolean isInSequence) {}
+
+    /**
+     * @param timeNs the date that makes it win over the ticks that it corrects
+     * @param feeds those that have named the instrument
+     * @param isContradicted its feed has since given another price for the time, and either may be the correction
+     */
+    record Held(long price, long sourceNs, long timeNs, List<String> feeds, Source source, boolean isContradicted) {
+        Held(long price, long sourceNs, List<String> feeds, Source source) {
+            this(price, sourceNs, sourceNs, feeds, source, false);
+        }
+
+        private Held merge(Held next) {
+            if (next.feeds.isEmpty() && Corrections.mayTie(next.timeNs, timeNs)) {
+                // A repeated message has lost its place in the feed's order.
+                return this;
+            }
+            List<String> all = feeds.containsAll(next.feeds)
                     ? feeds
-                    : Stream.concat(feeds.stream(), other.feeds.stream()).toList();
-            return new Held(later.price, later.timeNs, all, reach);
+                    : Stream.concat(feeds.stream(), next.feeds.stream()).toList();
+            boolean isSameTime = Corrections.mayDate(next.sourceNs, timeNs)
+                    && (next.sourceNs >= sourceNs || next.source.isLatest || !feeds.contains(source.feed));
+            if (!isSameTime || !next.source.feed.equals(source.feed)) {
+                return (Tick.supersedes(timeNs, price, next.timeNs, next.price) ? this : next).namedBy(all);
+            }
+            if (next.price == price || (next.source.isInSequence && !isContradicted)) {
+                return new Held(
+                        next.price, next.sourceNs, next.price < price ? timeNs + 1 : timeNs, all, source, false);
+            }
+            return new Held(price, sourceNs, timeNs, feeds, source, true).without(source.feed);
         }
 
         private Held without(String feed) {
-            return new Held(
-                    price,
-                    timeNs,
-                    feeds.stream().filter(each -> !each.equals(feed)).toList(),
-                    reach);
+            return namedBy(feeds.stream().filter(each -> !each.equals(feed)).toList());
+        }
+
+        private Held namedBy(List<String> names) {
+            List<String> vouching = isContradicted
+                    ? names.stream().filter(each -> !each.equals(source.feed)).toList()
+                    : names;
+            return new Held(price, sourceNs, timeNs, vouching, source, isContradicted);
         }
     }
 
@@ -39,10 +69,10 @@ final class HeldTicks {
     /** Returns whether there was room. */
     boolean hold(Object key, Held tick) {
         if (size() >= FeedIntake.MAX_HELD_TICKS
-                && !byReach.getOrDefault(tick.reach, Map.of()).containsKey(key)) {
+                && !byReach.getOrDefault(tick.source.reach, Map.of()).containsKey(key)) {
             return false;
         }
-        byReach.computeIfAbsent(tick.reach, _ -> new HashMap<>()).merge(key, tick, Held::merge);
+        byReach.computeIfAbsent(tick.source.reach, _ -> new HashMap<>()).merge(key, tick, Held::merge);
         return true;
     }
 

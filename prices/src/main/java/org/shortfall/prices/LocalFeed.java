@@ -3,6 +3,7 @@ package org.shortfall.prices;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Timing;
+import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.Watermark;
 
@@ -10,7 +11,7 @@ import org.shortfall.protocol.Watermark;
 final class LocalFeed {
     enum Order {
         NEXT,
-        /** Seen before. Its ticks are harmless and it proves nothing new. */
+        /** Seen before, or overtaken by an image. It proves nothing new. */
         REPEAT,
         GAP
     }
@@ -29,6 +30,7 @@ final class LocalFeed {
     final BitSet passedOver = new BitSet();
 
     final FeedTicks latest;
+    final Disagreements disagreements = new Disagreements();
     final FeedLosses losses = new FeedLosses();
 
     /** This copy loses ticks that another site's has, so it vouches for nothing: see {@link CopyAudit}. */
@@ -41,6 +43,10 @@ final class LocalFeed {
     private boolean inImage;
     private long messageWatermarkNs;
     private long watermarkNs = NEVER;
+    private boolean followsBreak;
+    private boolean followsImage;
+    private long replayEndNs = NEVER;
+    private long imageNs = NEVER;
     private long heardAtNs;
     private long advancedAtNs;
 
@@ -68,10 +74,27 @@ final class LocalFeed {
         return old ? Order.REPEAT : Order.GAP;
     }
 
+    /** Whether an image goes on from the last message, with no gap or restart between them. */
+    boolean isContinuedBy(FeedMessage image) {
+        return inStep && !inMessage && image.sequence() == sequence + 1 && image.watermarkNs() >= messageWatermarkNs;
+    }
+
+    /** The sender may now go over what this site, or the journal up to that watermark, has had already. */
+    void broke(BitSet named, long journaledNs) {
+        latest.broke(named);
+        replayEndNs = journaledNs;
+    }
+
     /** Call before taking the ticks of a message whose order is {@link Order#NEXT}. */
     void advance(FeedMessage message, long nowNs) {
         if (!message.image()) {
             countLate(message.ticks());
+        } else {
+            imageNs = Math.max(imageNs, message.ticks().latestNs());
+        }
+        if (message.part() == 0) {
+            followsBreak = message.image() && !isContinuedBy(message);
+            followsImage = inImage;
         }
         inStep = true;
         advancedAtNs = nowNs;
@@ -108,6 +131,38 @@ final class LocalFeed {
         watermarkNs = NEVER;
     }
 
+    /** The latest message's watermark. Unlike the copy's, it goes back when the sender replays. */
+    long reachedNs() {
+        return messageWatermarkNs;
+    }
+
+    boolean isReplaying() {
+        return messageWatermarkNs < Math.max(watermarkNs, replayEndNs);
+    }
+
+    /** Whether the latest message's ticks were published after all that this copy had before. */
+    boolean isInSequence() {
+        return !followsBreak && !isReplaying();
+    }
+
+    /** Such an image may come from another source than the ticks, such as a cache. */
+    boolean isImageAmongTicks() {
+        return inImage && !followsImage;
+    }
+
+    /** Whether an image may have brought the instrument's latest tick, so that the copy has not seen what led to it. */
+    boolean isFromImage(int id) {
+        return !Corrections.isAfterAllDates(imageNs, latest.timeNs(id));
+    }
+
+    boolean isInMessage() {
+        return inMessage;
+    }
+
+    boolean isInImage() {
+        return inMessage && inImage;
+    }
+
     boolean isSilentFor(long timeNs, long nowNs) {
         return nowNs - advancedAtNs >= timeNs;
     }
@@ -122,7 +177,7 @@ final class LocalFeed {
     }
 
     boolean isComplete() {
-        return inStep && !(inMessage && inImage) && !isDistrusted;
+        return inStep && !isInImage() && !isDistrusted;
     }
 
     long sequence() {

@@ -9,6 +9,8 @@ import static org.shortfall.prices.InstrumentRows.TIME;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -32,6 +34,11 @@ final class MarkTable {
 
     /** By epochs. A price that the ledger has lowered for a dividend is still the feed's. */
     private final TakenBack takenBack = new TakenBack();
+
+    /** The price that the feed gave, before dividends lowered it to the journal's mark of this date. */
+    private record Quote(long price, long markNs) {}
+
+    private final Int2ObjectHashMap<Quote> beforeDividends = new Int2ObjectHashMap<>();
 
     // Working space.
     private final IdSet chosen = new IdSet();
@@ -64,11 +71,36 @@ final class MarkTable {
         return rows.get(id, JOURNALED_TIME);
     }
 
+    /** The journal's price as its feed gave it, which is what a copy's prices are compared with. */
+    long journaledQuote(int id) {
+        Quote quote = beforeDividends.get(id);
+        return quote != null && quote.markNs == journaledTimeNs(id) ? quote.price : journaledPrice(id);
+    }
+
+    /** The journal's present mark is this price less dividends. */
+    void loweredFrom(int id, long price) {
+        beforeDividends.put(id, new Quote(price, journaledTimeNs(id)));
+    }
+
+    /** The standing mark is the one that the journal will have once it has all that was offered. */
+    long standingQuote(int id) {
+        return isOfferJournaled(id) ? journaledQuote(id) : rows.get(id, PRICE);
+    }
+
+    long standingTimeNs(int id) {
+        return Math.max(journaledTimeNs(id), rows.get(id, TIME));
+    }
+
+    boolean wouldStand(int id, long price, long timeNs) {
+        return !isJournaled(id, price, timeNs)
+                && Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE));
+    }
+
     /** Whether this replica has seen the journal have this tick, and then another price for its time. */
     boolean hasReplaced(int id, long price, long sourceNs) {
         return rows.has(id)
                 && Corrections.mayDate(sourceNs, journaledTimeNs(id))
-                && price != journaledPrice(id)
+                && price != journaledQuote(id)
                 && takenBack.has(id, price, journaledTimeNs(id));
     }
 
@@ -135,22 +167,27 @@ final class MarkTable {
         }
     }
 
-    void setJournaled(Marks marks) {
+    /** @param tied takes each instrument for which a feed at this site has another price of the mark's time */
+    void setJournaled(Marks marks, IntConsumer tied) {
         makeRoomFor(marks);
         for (int from = 0; from < marks.size(); from += AT_ONCE) {
             rows.prefetch(marks, from);
-            setJournaled(marks, from, Math.min(marks.size(), from + AT_ONCE));
+            setJournaled(marks, from, Math.min(marks.size(), from + AT_ONCE), tied);
         }
     }
 
-    private void setJournaled(Marks marks, int from, int end) {
+    private void setJournaled(Marks marks, int from, int end, IntConsumer tied) {
         for (int row = from; row < end; row++) {
             int id = marks.instrument(row);
             if (Corrections.mayDate(journaledTimeNs(id), marks.timeNs(row))
                     && !isJournaled(id, marks.price(row), marks.timeNs(row))) {
-                takenBack.add(id, journaledPrice(id), journaledTimeNs(id));
+                takenBack.add(id, journaledQuote(id), journaledTimeNs(id));
             }
             setJournaled(id, marks.price(row), marks.timeNs(row));
+            if (marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE)
+                    && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
+                tied.accept(id);
+            }
         }
     }
 
@@ -283,7 +320,7 @@ final class MarkTable {
         }
     }
 
-    private boolean isOfferJournaled(int id) {
+    boolean isOfferJournaled(int id) {
         return isJournaled(id, rows.get(id, PRICE), rows.get(id, TIME));
     }
 

@@ -46,6 +46,7 @@ final class MentionTracker {
     private BitSet settled = new BitSet();
     private long mutedFeeds;
     private boolean changed;
+    private boolean mayLackMore;
     private long firstReportedAtNs;
 
     /** Working space. A new set for each feed and review would be 70 MB of garbage a second on a wide book. */
@@ -64,6 +65,26 @@ final class MentionTracker {
         byPeers.values().forEach(named -> named.and(awaited));
         reported.and(awaited);
         changed = true;
+        mayLackMore = true;
+    }
+
+    void imageEnded() {
+        mayLackMore = true;
+    }
+
+    /** Whether {@link #omittedBy} may have grown since the last call. */
+    boolean takeMayLackMore() {
+        boolean may = mayLackMore;
+        mayLackMore = false;
+        return may;
+    }
+
+    /** Those of the instruments that are on this feed, and that the journal takes for named. */
+    BitSet namedAmong(BitSet ids, int feed) {
+        BitSet named = catalogue.assignments.among(ids, feed);
+        named.andNot(awaited);
+        named.andNot(settled);
+        return named;
     }
 
     boolean isAwaited(int id) {
@@ -121,14 +142,18 @@ final class MentionTracker {
     /** This site lacks the feed's latest tick of the instrument. */
     void unname(String feed, int id) {
         changed |= namedBy(feed).get(id);
+        mayLackMore |= namedBy(feed).get(id);
         namedBy(feed).clear(id);
         endRoutine(id, routineKeyOf(feed));
     }
 
     /** Until the contest ends, this site's copy of the feed does not vouch for the instrument, although it names it. */
     void contest(String feed, BitSet ids) {
-        contestedByFeed.computeIfAbsent(feed, _ -> new BitSet()).or(ids);
-        changed |= !ids.isEmpty();
+        if (!ids.isEmpty()) {
+            contestedByFeed.computeIfAbsent(feed, _ -> new BitSet()).or(ids);
+            changed = true;
+            mayLackMore = true;
+        }
     }
 
     void endContests(BiPredicate<String, Integer> isOver) {
@@ -149,20 +174,40 @@ final class MentionTracker {
         mentions.instruments().stream().filter(this::isAwaited).forEach(id -> note(named, id));
     }
 
-    /** Adds the feed's instruments that the journal takes for named, and that this site has not heard it name. */
-    void addOmittedTo(BitSet ids, String feed, int bit) {
+    /** The feed's instruments that the journal takes for named, and that this site has not heard it name. The next call reuses the set. */
+    BitSet omittedBy(String feed, int bit) {
         omitted.clear();
         catalogue.assignments.addMembersTo(omitted, bit);
         omitted.andNot(vouchedBy(feed));
         omitted.andNot(awaited);
         omitted.andNot(settled);
-        ids.or(omitted);
+        return omitted;
     }
 
     /** This site's copies of these feeds are dead or late, so what they once named must not pass under another site's watermark. */
     void mute(long feeds) {
         changed |= feeds != mutedFeeds;
         mutedFeeds = feeds;
+    }
+
+    /** Holds until the next {@link #mute}. */
+    void muteAlso(int feed) {
+        mute(mutedFeeds | 1L << feed);
+    }
+
+    /** The feeds of which this site's own copy would name instruments in the next epoch. */
+    List<Integer> feedsToMention(long nowNs) {
+        review(nowNs);
+        return unreported.isEmpty()
+                ? List.of()
+                : catalogue.feeds().entrySet().stream()
+                        .filter(feed -> (mutedFeeds & 1L << feed.getValue()) == 0
+                                && catalogue
+                                        .assignments
+                                        .among(unreported, feed.getValue())
+                                        .intersects(vouchedBy(feed.getKey())))
+                        .map(Map.Entry::getValue)
+                        .toList();
     }
 
     void reportAllAgain() {
@@ -208,14 +253,27 @@ final class MentionTracker {
         return mentions;
     }
 
-    /** Those that the journal still lacks. */
-    List<Mentions> stillAwaited(List<Mentions> mentions) {
+    /** Those that the journal still lacks, and that this site can vouch for now. */
+    List<Mentions> stillDue(List<Mentions> mentions) {
         return mentions.stream()
-                .map(each -> new Mentions(
-                        each.feed(),
-                        each.instruments().stream().filter(this::isAwaited).toList()))
+                .map(each -> {
+                    Integer feed = catalogue.feeds().get(each.feed());
+                    BitSet vouched =
+                            feed == null || (mutedFeeds & 1L << feed) != 0 ? new BitSet() : vouchedBy(each.feed());
+                    return new Mentions(
+                            each.feed(),
+                            each.instruments().stream()
+                                    .filter(id -> isAwaited(id) && vouched.get(id))
+                                    .toList());
+                })
                 .filter(each -> !each.instruments().isEmpty())
                 .toList();
+    }
+
+    /** Whether a peer's mentions have any that the journal awaits, and that this site's copy does not vouch for. */
+    boolean lacksAnyOf(Mentions mentions) {
+        BitSet vouched = vouchedBy(mentions.feed());
+        return mentions.instruments().stream().anyMatch(id -> isAwaited(id) && !vouched.get(id));
     }
 
     /** The id has passed to another instrument. Returns whether any feed had named the old one. */
@@ -260,7 +318,7 @@ final class MentionTracker {
         }
     }
 
-    private BitSet namedBy(String feed) {
+    BitSet namedBy(String feed) {
         return byFeed.computeIfAbsent(feed, _ -> new BitSet());
     }
 

@@ -1,119 +1,149 @@
 package org.shortfall.prices;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.shortfall.model.Timing;
 import org.shortfall.prices.PeerMessage.Omitted;
-import org.shortfall.protocol.Mentions;
+import org.shortfall.protocol.Watermark;
 
 /**
- * Finds the instruments that the journal takes for named, and that no site's latest image of their feed has. A site that
- * lacks some tells its peers, who answer with their own lists, so an ordinary day sends nothing. Only a site whose copy of the
- * feed is live and keeps up with the journal has a say, since only its watermarks could vouch for the instrument.
- *
- * <p>A lost or late message can only drop too much. The site that has the instrument then mentions it again.
+ * Which of the instruments that the journal takes for named each site's copy of their feed lacks. A site that lacks some
+ * tells its peers, who answer with their own lists, so an ordinary day sends nothing. The leader's {@link Coverage} acts on
+ * the lists.
  */
 final class Omissions {
     private static final long BETWEEN_REVIEWS_NS = 25 * Durations.MS;
 
-    /** A peer that has not answered in this time is taken to be dark. */
+    /** A peer that has been silent for this long is dark, or has nothing more to report. */
     private static final long PATIENCE_NS = 6 * BETWEEN_REVIEWS_NS;
-
-    /** A copy that is this far behind the journal's watermark loses its say, in time for a drop before its prices are old. */
-    private static final long MOST_BEHIND_NS = 2 * Timing.ROUND_NS;
 
     private record Heard(Omitted omitted, long atNs) {}
 
     private final DeskState desk;
     private final FeedIntake intake;
     private final Map<Integer, Heard> byPeer = new HashMap<>();
+    private Omitted own = new Omitted(0, new BitSet());
     private long reviewedAtNs;
-    private long askingSinceNs;
-    private List<Mentions> drops = List.of();
+    private long lateFeeds;
+    private long lackingFeeds;
+    private long suppliedFeeds;
 
     Omissions(DeskState desk, FeedIntake intake, long nowNs) {
         this.desk = desk;
         this.intake = intake;
         reviewedAtNs = nowNs;
-        askingSinceNs = nowNs;
     }
 
+    /** A new question is answered at once, because the feed's watermark waits for the answer. */
     void heard(int peer, Omitted omitted, long nowNs) {
-        byPeer.put(peer, new Heard(omitted, nowNs));
+        Heard before = byPeer.put(peer, new Heard(omitted, nowNs));
+        if (!omitted.instruments().isEmpty()
+                && (before == null || before.omitted.instruments().isEmpty())) {
+            review(nowNs);
+        }
     }
 
-    void tick(long nowNs) {
-        if (nowNs - reviewedAtNs < BETWEEN_REVIEWS_NS) {
-            return;
+    /** Call before this site's watermarks or mentions are used, so that neither gets ahead of what its copies have. */
+    void update(long nowNs) {
+        if (desk.mentions.takeMayLackMore() || nowNs - reviewedAtNs >= BETWEEN_REVIEWS_NS) {
+            review(nowNs);
         }
-        boolean wasPaused = nowNs - reviewedAtNs >= PATIENCE_NS;
+        desk.mentions.mute(lateFeeds | intake.unsettledFeeds());
+    }
+
+    boolean isEmpty() {
+        return byPeer.isEmpty() && own.instruments().isEmpty();
+    }
+
+    /** The feed's instruments that a site, which may be this one, is known to lack. */
+    BitSet lackedAt(int site, int feed) {
+        Heard heard = byPeer.get(site);
+        Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
+        return omitted == null ? new BitSet() : desk.mentions.namedAmong(omitted.instruments(), feed);
+    }
+
+    /** Whether every site has reported, and no live copy has any of these. */
+    boolean areLackedEverywhere(BitSet ids, int feed) {
+        return byPeer.size() == desk.options.members() - 1
+                && IntStream.range(0, desk.options.members())
+                        .allMatch(site -> unvouchedAt(site, ids, feed).equals(ids));
+    }
+
+    /** A mask of the feeds whose watermarks wait for this site's ticks, because it has what the leader's copy lacks. */
+    long suppliedFeeds() {
+        return suppliedFeeds;
+    }
+
+    /** Those of this site's watermarks that the leader may have. It takes a site that has reported nothing to lack nothing. */
+    List<Watermark> relayable(List<Watermark> watermarks) {
+        return lackingFeeds == 0 || byPeer.containsKey(desk.leader())
+                ? watermarks
+                : watermarks.stream()
+                        .filter(each -> !each.isAmong(lackingFeeds))
+                        .toList();
+    }
+
+    private BitSet unvouchedAt(int site, BitSet ids, int feed) {
+        Heard heard = byPeer.get(site);
+        BitSet rest = (BitSet) ids.clone();
+        if (site == desk.options.self() ? own.isLive(feed) : heard != null && heard.omitted.isLive(feed)) {
+            rest.and(lackedAt(site, feed));
+        }
+        return rest;
+    }
+
+    private void review(long nowNs) {
         reviewedAtNs = nowNs;
         byPeer.values().removeIf(heard -> nowNs - heard.atNs >= PATIENCE_NS);
-        Omitted own = own(nowNs);
-        List<Omitted> all = new ArrayList<>(List.of(own));
-        byPeer.values().forEach(heard -> all.add(heard.omitted));
-        BitSet anywhere = new BitSet();
-        all.forEach(each -> anywhere.or(each.instruments()));
-        if (anywhere.isEmpty() || wasPaused) {
-            askingSinceNs = nowNs;
-        }
-        if (!anywhere.isEmpty()) {
+        boolean wasLacking = lackingFeeds != 0;
+        reviewOwn(nowNs);
+        BitSet anywhere = (BitSet) own.instruments().clone();
+        byPeer.values().forEach(heard -> anywhere.or(heard.omitted.instruments()));
+        if (wasLacking || !anywhere.isEmpty()) {
             byte[] message = own.encode();
             IntStream.range(0, desk.options.members())
                     .filter(peer -> peer != desk.options.self())
                     .forEach(peer -> desk.output.send(peer, message));
         }
-        boolean hasHeardAll = all.size() == desk.options.members() || nowNs - askingSinceNs >= PATIENCE_NS;
-        drops = hasHeardAll && !anywhere.isEmpty() && desk.isLeading() ? everywhere(anywhere, all) : List.of();
+        suppliedFeeds = 0;
+        if (!anywhere.isEmpty() && byPeer.containsKey(desk.leader())) {
+            for (int feed : desk.catalogue.feeds().values()) {
+                BitSet needed = unvouchedAt(desk.leader(), desk.mentions.namedAmong(anywhere, feed), feed);
+                suppliedFeeds |= unvouchedAt(desk.options.self(), needed, feed).equals(needed) ? 0 : 1L << feed;
+            }
+        }
     }
 
-    /** What the next epoch should drop. */
-    List<Mentions> take() {
-        List<Mentions> taken = drops;
-        drops = List.of();
-        return taken;
-    }
-
-    /** A site that awaits an image, or is in the middle of one, can't tell yet that it lacks anything. */
-    private Omitted own(long nowNs) {
+    private void reviewOwn(long nowNs) {
         long liveFeeds = 0;
-        long liveOnlyElsewhere = 0;
+        long unsettledFeeds = intake.unsettledFeeds();
+        lateFeeds = 0;
+        lackingFeeds = 0;
         BitSet lacked = new BitSet();
         for (Map.Entry<String, Integer> feed : desk.catalogue.feeds().entrySet()) {
             LocalFeed local = intake.feeds().get(feed.getKey());
-            if (local != null
-                    && local.isLive(nowNs)
-                    && !desk.journaled.covers(feed.getValue(), local.watermarkNs() + MOST_BEHIND_NS)) {
-                liveFeeds |= 1L << feed.getValue();
-                if (local.isComplete()) {
-                    desk.mentions.addOmittedTo(lacked, feed.getKey(), feed.getValue());
-                }
-            } else if (desk.freshness.areLive(1L << feed.getValue())) {
-                liveOnlyElsewhere |= 1L << feed.getValue();
+            if (local == null) {
+                continue;
             }
+            int bit = feed.getValue();
+            if (desk.journaled.covers(bit, local.watermarkNs() + Coverage.MOST_BEHIND_NS)) {
+                lateFeeds |= 1L << bit;
+            } else if (local.isLive(nowNs)) {
+                liveFeeds |= 1L << bit;
+            } else if (desk.freshness.areLive(1L << bit)) {
+                lateFeeds |= 1L << bit;
+            }
+            // During an image, a replay or a dispute, the watermark is still the one that the last list went with.
+            BitSet ofFeed = local.isInImage() ? new BitSet() : desk.mentions.omittedBy(feed.getKey(), bit);
+            if (local.isInImage() || (unsettledFeeds & 1L << bit) != 0) {
+                ofFeed.or(lackedAt(desk.options.self(), bit));
+            }
+            lacked.or(ofFeed);
+            lackingFeeds |= ofFeed.isEmpty() ? 0 : 1L << bit;
         }
-        desk.mentions.mute(liveOnlyElsewhere);
-        return new Omitted(liveFeeds, lacked);
-    }
-
-    private List<Mentions> everywhere(BitSet anywhere, List<Omitted> bySite) {
-        List<Mentions> found = new ArrayList<>();
-        desk.catalogue.feeds().forEach((name, feed) -> {
-            BitSet ids = desk.catalogue.assignments.among(anywhere, feed);
-            bySite.stream().filter(site -> site.isLive(feed)).forEach(site -> ids.and(site.instruments()));
-            List<Integer> dropped = ids.stream()
-                    .filter(id -> !desk.mentions.isAwaited(id))
-                    .limit(MentionTracker.MOST_AT_ONCE)
-                    .boxed()
-                    .toList();
-            if (!dropped.isEmpty()) {
-                found.add(new Mentions(name, dropped));
-            }
-        });
-        return found;
+        desk.mentions.mute(lateFeeds);
+        own = new Omitted(liveFeeds, lacked);
     }
 }

@@ -157,9 +157,9 @@ public final class PriceDesk {
         executor.execute(() -> state.listed(id, terms, feed, mark, markTimeNs));
     }
 
-    /** The ledger lowers the instrument's prices from before this time by a dividend. */
-    public void wentEx(int id, long exTimeNs) {
-        executor.execute(() -> state.wentEx(id, exTimeNs));
+    /** The instrument's mark, as last {@linkplain #listed listed}, is this price of its feed's less dividends. */
+    public void wentEx(int id, long quote) {
+        executor.execute(() -> state.wentEx(id, quote));
     }
 
     /** A name, which has the id {@code spelling} in feeds' messages, means this instrument from now on. */
@@ -220,6 +220,7 @@ public final class PriceDesk {
 
     /** The leader cuts an epoch once it is this time, even if nothing has changed. Replaces the last such time. */
     public void cutAt(long timeNs) {
+        state.freshness.epochNeededAt(timeNs);
         executor.execute(() -> state.cutAt(timeNs));
     }
 

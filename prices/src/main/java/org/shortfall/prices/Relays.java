@@ -17,12 +17,15 @@ final class Relays {
 
     private final Timekeeper time;
     private final Watermarks best;
+    private final Watermarks[] byPeer;
     private final Run[] runs;
     private final int[] supplierByFeed = new int[Limits.MAX_FEEDS];
 
     Relays(int members, FeedAssignments assignments, Timekeeper time) {
         this.time = time;
         best = new Watermarks(assignments, time);
+        byPeer = new Watermarks[members];
+        Arrays.setAll(byPeer, _ -> new Watermarks(assignments, time));
         runs = new Run[members];
         Arrays.setAll(runs, _ -> new Run());
     }
@@ -42,6 +45,7 @@ final class Relays {
             return false;
         }
         for (Watermark each : time.localise(relay.boot(), relay.watermarks(), nowNs)) {
+            byPeer[peer].offer(each, nowNs);
             if (best.offer(each, nowNs)) {
                 supplierByFeed[each.feed()] = peer;
             }
@@ -65,7 +69,12 @@ final class Relays {
         return best.all();
     }
 
+    List<Watermark> watermarksOf(int peer) {
+        return byPeer[peer].all();
+    }
+
     void dropWatermarks() {
+        Arrays.stream(byPeer).forEach(Watermarks::clear);
         best.clear();
     }
 }

@@ -38,6 +38,12 @@ final class Watermarks {
         return watermark != null && timeNs <= watermark.timeNs();
     }
 
+    /** Zero if the feed has no watermark, or one from clocks that have since been set back, which any other replaces. */
+    long timeNs(int feed, long nowNs) {
+        Watermark watermark = byFeed[feed];
+        return watermark == null || watermark.timeNs() > time.bounds().clearlyFutureNs(nowNs) ? 0 : watermark.timeNs();
+    }
+
     List<Watermark> all() {
         List<Watermark> all = new ArrayList<>();
         for (Watermark watermark : byFeed) {

@@ -349,8 +349,10 @@ class ByInstrumentTest {
                         .allMatch(site ->
                                 site.unmentioned.get(NEW) || site.marks.get(NEW).price() == 8));
         shard.time.runMs(150);
-        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(NEW) < 55);
-        assertThat(worstAgeOfHeldMs).isLessThan(55);
+        // If only the far site has the instrument, the feed goes by that site's watermark, and waits a round trip for
+        // the first.
+        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(NEW) < (at == C ? 90 : 55));
+        assertThat(worstAgeOfHeldMs).isLessThan(at == C ? 90 : 55);
     }
 
     @Test

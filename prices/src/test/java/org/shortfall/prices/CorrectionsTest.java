@@ -292,7 +292,7 @@ class CorrectionsTest {
         shard.time.runMs(1_000);
         for (FakeSite site : shard.sites) {
             site.desk.listed(0, FakeFeed.stock("ELM", "main"), 0, 99, timeNs + 1);
-            site.desk.wentEx(0, timeNs + MS);
+            site.desk.wentEx(0, 100);
         }
         send(C, true, false, tick(100, 0));
         shard.time.runMs(400);
@@ -390,6 +390,113 @@ class CorrectionsTest {
         restart(C, tick(100, 0));
         assertThat(shard.site(B).marks.get(0).price() == 90 || shard.site(B).holdersAgeMs(0) > 250)
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"70, 0", "70, 1", "110, 0", "110, 1"})
+    void anImageFromACacheThatMissedTheCorrectionDoesNotUndoIt(long corrected, int skipped) {
+        tickAt(90, A, C);
+        tickAt(corrected, A, C);
+        sequences[C] += skipped;
+        send(C, true, false, tick(90, 0));
+        assertFreshThroughout(corrected);
+    }
+
+    @Test
+    void anImageAfterAGapWithAPriceThatNoSiteHasSeenPutsTheMarkInDoubt() {
+        tickAt(90, A, C);
+        sequences[C]++;
+        send(C, true, false, tick(95, 0));
+        shard.time.runMs(400);
+        assertInDoubtUntilTheNextTick(90);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"70, false", "70, true", "110, false", "110, true"})
+    void aReplayThatStopsBeforeTheCorrectionDoesNotUndoIt(long corrected, boolean isConflated) {
+        tickAt(90, A, C);
+        tickAt(corrected, A, C);
+        replayAtC(isConflated, tick(80, -MS), tick(90, 0));
+        assertFreshThroughout(corrected);
+    }
+
+    @Test
+    void aCorrectionThatComesBeforeItsPublishersFirstWatermarkApplies() {
+        live.clear(A);
+        tickAt(90, C);
+        replayAtC(true, Ticks.NONE, tick(70, 0));
+        shard.time.runMs(300);
+        publish(C, false, Ticks.NONE);
+        assertFreshThroughout(70);
+    }
+
+    @Test
+    void aMessageThatAnImageHasOvertakenUndoesNoCorrection() {
+        FeedMessage delayed = FeedMessage.whole("main", ++sequences[A], false, timeNs, tick(101, 0));
+        send(A, true, false, tick(90, 0));
+        shard.time.runMs(300);
+        shard.site(A).publish(delayed);
+        assertFreshThroughout(90);
+    }
+
+    @Test
+    void aLateCopyThatDiesBeforeTheCorrectionDoesNotUndoAnImagesPrice() {
+        live.clear(C);
+        send(A, true, false, tick(70, 0));
+        shard.time.runMs(300);
+        shard.site(C).publish(FeedMessage.whole("main", ++sequences[C], false, timeNs + MS, tick(90, 0)));
+        assertFreshThroughout(70);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"repeat", "repeat after the definition", "dead copy"})
+    void aCorrectionFromBeforeTheDefinitionStands(String fault) {
+        Ticks both = new Ticks(new int[] {~0, ~0}, List.of("OAK"), new long[] {90, 70}, new long[] {timeNs, timeNs});
+        Ticks first = both.only(new int[] {0}, 1);
+        send(A, false, false, both);
+        FeedMessage repeat = FeedMessage.whole("main", sequences[A], false, timeNs, first);
+        if (fault.equals("repeat")) {
+            shard.site(A).publish(repeat);
+        } else if (fault.equals("dead copy")) {
+            send(C, false, false, first);
+            live.clear(C);
+        }
+        shard.define(1, FakeFeed.stock("OAK", "main"), 0);
+        shard.time.runMs(100);
+        if (fault.equals("repeat after the definition")) {
+            shard.site(A).publish(repeat);
+        }
+        shard.time.runMs(400);
+        assertThat(shard.site(A).marks.get(1).price()).isEqualTo(70);
+        assertThat(shard.site(A).holdersAgeMs(1)).isLessThan(250);
+    }
+
+    /** With no delay the correction is on its way to the journal as the dividend goes ex. */
+    @ParameterizedTest
+    @CsvSource({"95, 300", "90, 300", "110, 300", "95, 0", "90, 0", "98, 0", "110, 0"})
+    void aDividendHidesNoCorrection(long corrected, long delayMs) {
+        tickAt(100, A, C);
+        shard.journal(new FakeSite.Dividend(0, 5, shard.time.nowNs));
+        if (delayMs > 0) {
+            shard.time.runMs(delayMs);
+        }
+        tickAt(corrected, A, C);
+        assertFreshThroughout(corrected - 5);
+    }
+
+    /** The site's handler starts again, with watermarks from just after the first tick. */
+    private void replayAtC(boolean isConflated, Ticks image, Ticks next) {
+        live.clear(C);
+        sequences[C] = 2;
+        shard.site(C).publish(new FeedMessage("main", 1, true, 0, true, timeNs - MS, image, isConflated));
+        shard.site(C).publish(new FeedMessage("main", 2, false, 0, true, timeNs + MS, next, isConflated));
+    }
+
+    private void assertFreshThroughout(long price) {
+        for (int ms = 0; ms < 600; ms++, shard.time.runMs(1)) {
+            assertThat(mark()).isEqualTo(price);
+            assertThat(shard.site(A).holdersAgeMs(0)).isLessThan(250);
+        }
     }
 
     private void assertInDoubtUntilTheNextTick(long journaled) {

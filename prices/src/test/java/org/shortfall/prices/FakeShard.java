@@ -29,6 +29,7 @@ final class FakeShard {
     double messageLoss;
     long reorderingNs = MS / 2;
     long relayDelayNs;
+    long farOneWayNs = 35 * MS / 2;
     boolean commitsStalled;
     int messagesSent;
 
@@ -126,10 +127,10 @@ final class FakeShard {
         }
     }
 
-    private static long oneWayNs(FakeSite from, FakeSite to) {
+    private long oneWayNs(FakeSite from, FakeSite to) {
         if (from.number == to.number) {
             return 0;
         }
-        return from.number == C || to.number == C ? 35 * MS / 2 : MS;
+        return from.number == C || to.number == C ? farOneWayNs : MS;
     }
 }

@@ -27,9 +27,13 @@ final class FakeSite implements Clock, PriceDesk.Output {
 
     record Mark(long price, long timeNs) {}
 
+    record Dividend(int id, long amount, long exTimeNs) {}
+
     final int number;
     final Map<Integer, Mark> marks = new HashMap<>();
     final Map<Integer, Integer> feedOf = new HashMap<>();
+    private final Map<Integer, Instrument> termsOf = new HashMap<>();
+    private final Map<Integer, Dividend> dividends = new HashMap<>();
     final BitSet unmentioned = new BitSet();
     private final BitSet disputed = new BitSet();
     final Set<Integer> late = new HashSet<>();
@@ -58,6 +62,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
         monotonicOriginNs = shard.random.nextLong(1L << 61);
         marks.clear();
         feedOf.clear();
+        dividends.clear();
         unmentioned.clear();
         disputed.clear();
         late.clear();
@@ -151,6 +156,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
                 case Definition(int id, Instrument terms, int feed) -> {
                     Mark mark = marks.getOrDefault(id, new Mark(terms.price(), Long.MIN_VALUE));
                     marks.put(id, mark);
+                    termsOf.put(id, terms);
                     if (!Objects.equals(feedOf.put(id, feed), feed)) {
                         unmentioned.set(id, !terms.feed().equals(Instrument.MANUAL_FEED));
                         disputed.clear(id);
@@ -159,8 +165,23 @@ final class FakeSite implements Clock, PriceDesk.Output {
                     tellUnmentioned();
                     desk.inputsJournaled();
                 }
+                case Dividend dividend -> {
+                    dividends.put(dividend.id, dividend);
+                    lower(dividend.id);
+                }
                 default -> desk.inputsJournaled();
             }
+        }
+    }
+
+    /** As the ledger does, which dates a lowered price a nanosecond later. */
+    private void lower(int id) {
+        Dividend dividend = dividends.get(id);
+        Mark quote = marks.get(id);
+        if (dividend != null && quote.timeNs >= 0 && quote.timeNs < dividend.exTimeNs) {
+            marks.put(id, new Mark(quote.price - dividend.amount, quote.timeNs + 1));
+            desk.listed(id, termsOf.get(id), feedOf.get(id), quote.price - dividend.amount, quote.timeNs + 1);
+            desk.wentEx(id, quote.price);
         }
     }
 
@@ -180,6 +201,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
             if (Tick.supersedes(changed.timeNs(row), changed.price(row), old.timeNs, old.price)) {
                 marks.put(changed.instrument(row), new Mark(changed.price(row), changed.timeNs(row)));
                 disputed.clear(changed.instrument(row));
+                lower(changed.instrument(row));
             }
         }
         Marks doubts = next.doubts();

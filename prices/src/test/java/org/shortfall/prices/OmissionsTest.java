@@ -198,6 +198,69 @@ class OmissionsTest {
         assertThat(shard.site(A).marks.get(OLD).price()).isEqualTo(right);
     }
 
+    @ParameterizedTest
+    @CsvSource({"17, true", "60, false", "400, false", "2000, false"})
+    void aSymbolThatOnlyTheFarSiteHasIsNeverYoungerThanItsLink(long oneWayMs, boolean staysFresh) {
+        send(A, true, "OTHER");
+        send(B, true, "OTHER");
+        shard.time.every(10 * MS, () -> send(C, false, "OLD"));
+        shard.time.runMs(300);
+        for (int ms = 0; ms < 6_000; ms++, shard.time.runMs(1)) {
+            shard.farOneWayNs = Math.min(shard.farOneWayNs + MS / 2, oneWayMs * MS);
+            for (FakeSite site : List.of(shard.site(A), shard.site(B))) {
+                long lackedForMs = (shard.time.nowNs - site.marks.get(OLD).timeNs()) / MS - 10;
+                assertThat((long) site.holdersAgeMs(OLD)).isBetween(lackedForMs, staysFresh ? 100 : Long.MAX_VALUE);
+                assertThat(site.holdersAgeMs(OTHER)).isLessThan(250);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "2, 0", "0, 40000"})
+    void aFeedThatReturnsWithAShortImageMakesNothingElseFresh(int at, int more) {
+        int last = OTHER + more + 1;
+        for (int id = OTHER + 1; id <= last; id++) {
+            shard.journal.add(new FakeSite.Definition(id, FakeFeed.stock("S" + id, "main"), 0));
+        }
+        shard.time.runMs(100);
+        for (int from = OTHER + 1; from <= last; from += 10_000) {
+            String[] names = IntStream.rangeClosed(from, Math.min(last, from + 9_999))
+                    .mapToObj(id -> "S" + id)
+                    .toArray(String[]::new);
+            IntStream.range(0, 3).forEach(site -> send(site, false, names));
+        }
+        shard.time.runMs(300);
+        assertThat(shard.site(A).holdersAgeMs(last)).isLessThan(250);
+        silent.set(0, 3);
+        shard.time.runMs(1_000);
+
+        send(at, true, "OTHER");
+        silent.clear(at);
+        assertStaleThroughout(last);
+        assertDropped(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B, C})
+    void aDeadCopyDoesNotNameItAgainWhenTheFeedIsLate(int dead) {
+        silent.set(dead);
+        IntStream.range(0, 3).filter(site -> site != dead).forEach(site -> send(site, true, "OTHER"));
+        shard.time.runMs(600);
+        silent.set(0, 3);
+        shard.time.runMs(600);
+
+        silent.clear();
+        silent.set(dead);
+        assertStaleThroughout(OLD);
+        assertDropped(true);
+    }
+
+    private void assertStaleThroughout(int id) {
+        for (int ms = 0; ms < 500; ms++, shard.time.runMs(1)) {
+            assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(id) > 250);
+        }
+    }
+
     private void conflatedEverywhere(long price, long timeNs) {
         Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {price}, new long[] {timeNs});
         for (FakeSite site : shard.sites) {

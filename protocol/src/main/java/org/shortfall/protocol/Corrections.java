@@ -18,6 +18,11 @@ public final class Corrections {
         return datedNs >= sourceNs && !isAfterAllDates(sourceNs, datedNs);
     }
 
+    /** Whether two ticks may be of one source time, however either was dated. */
+    public static boolean mayTie(long oneNs, long otherNs) {
+        return Math.min(oneNs, otherNs) >= 0 && mayDate(Math.min(oneNs, otherNs), Math.max(oneNs, otherNs));
+    }
+
     /** Whether the time is later than any date that a tick of this source time may have been given. */
     public static boolean isAfterAllDates(long sourceNs, long timeNs) {
         return timeNs - sourceNs >= 1_000;
@@ -32,12 +37,17 @@ public final class Corrections {
 
     /** The time to give a tick, after the copy's latest of the same instrument as that was dated. */
     public long date(int instrument, long price, long timeNs, long lastPrice, long lastNs) {
-        if (timeNs > lastNs || (timeNs < lastNs && !new Corrected(timeNs, lastNs).equals(latest.get(instrument)))) {
+        if (timeNs > lastNs || (timeNs < lastNs && timeNs < sourceNs(instrument, lastNs))) {
             return timeNs;
         } else if (price >= lastPrice) {
             return lastNs;
         }
         latest.put(instrument, new Corrected(timeNs, lastNs + 1));
         return lastNs + 1;
+    }
+
+    private long sourceNs(int instrument, long datedNs) {
+        Corrected last = latest.get(instrument);
+        return last != null && last.datedNs == datedNs ? last.sourceNs : datedNs;
     }
 }

@@ -218,6 +218,33 @@ class StaleByInstrumentTest {
         });
     }
 
+    /** With one site down, the leader's heartbeats go on while its disk hangs, and nobody can replace it. */
+    @Test
+    void aPriceByHandIsStaleAfterItsTimeAlthoughNoEpochCanSaySo() {
+        Scenario.play(s -> {
+            submit(
+                    s,
+                    stock("NOTE", Instrument.MANUAL_FEED),
+                    account("one", 0),
+                    new OpeningPosition("one", "", "NOTE", 1));
+            submit(s, new Tick("NOTE", OPENING * ONE, nowNs(s) - 20 * MS).goodUntil(nowNs(s) + 2_000 * MS));
+            s.c.losePower();
+            s.run(1_000);
+            assertThat(read(s, s.b, "one").stale()).isFalse();
+
+            s.a.diskStalledUntilNs = s.simulation.timeline.nowNs() + 3_000 * MS;
+            s.run(1_200);
+            assertThat(List.of(read(s, s.a, "one"), read(s, s.b, "one"))).allMatch(Answer::stale);
+
+            s.c.start();
+            s.run(4_000);
+            assertThat(read(s, s.b, "one").staleReasons())
+                    .extracting(Reason::cause)
+                    .containsExactly(Reason.Cause.OLD_PRICE);
+            submit(s, new Tick("NOTE", OPENING * ONE, nowNs(s) - 20 * MS).goodUntil(Long.MAX_VALUE));
+        });
+    }
+
     private void open(Scenario s) {
         List<Input> book =
                 new ArrayList<>(List.of(account("one", 0), account("all", 0), new OpeningPosition("one", "", "S0", 1)));

@@ -54,6 +54,7 @@ class FakeNode implements ShardService {
     final AtomicInteger images = new AtomicInteger();
     volatile long watermarkNs;
     volatile long nextFeedSequence = -1;
+    volatile boolean refusesTicks;
     volatile boolean serving = true;
     volatile boolean declining;
     volatile boolean declinesOnce;
@@ -163,7 +164,10 @@ class FakeNode implements ShardService {
 
     @Override
     public void publish(FeedMessage message, Consumer<FeedOutcome> reply) {
-        if (message.image() && message.part() == 0) {
+        if (refusesTicks) {
+            reply.accept(FeedOutcome.refused("a tick is in the future"));
+            return;
+        } else if (message.image() && message.part() == 0) {
             images.incrementAndGet();
         } else if (message.sequence() != nextFeedSequence) {
             reply.accept(FeedOutcome.gap("send an image"));

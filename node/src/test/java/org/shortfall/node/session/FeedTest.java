@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,37 @@ class FeedTest extends WithCluster {
                 .isEqualTo(FeedOutcome.Status.GAP);
         cluster.node("a2").stop();
         assertFails(client.publish("main", 8, true, 4, image), Reason.UNAVAILABLE, "a2");
+
+        cluster.node("a1").nextFeedSequence = -1;
+        assertThat(client.publish("main", 9, false, 5, List.of()).join().status())
+                .isEqualTo(FeedOutcome.Status.GAP);
+    }
+
+    @Test
+    void aMessageThatIsRefusedDoesNotReachAFrozenNode() {
+        ShortfallClient client = cluster.roaming();
+        assertThat(client.publish("main", 1, true, 1, List.of(new Tick("ELM", 70, 1)))
+                        .join())
+                .isEqualTo(FeedOutcome.ACCEPTED);
+        cluster.node("a2").freeze();
+        long[] sequence = {1};
+        // An outcome comes only once the client has ceased to wait for that node.
+        await(() -> client.publish("main", ++sequence[0], false, 1, List.of())
+                .completeOnTimeout(FeedOutcome.gap("no outcome"), 100, TimeUnit.MILLISECONDS)
+                .join()
+                .equals(FeedOutcome.ACCEPTED));
+
+        cluster.node("a1").refusesTicks = true;
+        FeedOutcome outcome = client.publish("main", ++sequence[0], false, 2, List.of(new Tick("ELM", 90, 2)))
+                .join();
+        assertThat(outcome.status()).isEqualTo(FeedOutcome.Status.REFUSED);
+        cluster.node("a1").refusesTicks = false;
+        cluster.node("a2").wake();
+        await(() -> {
+            var _ = client.publish("main", ++sequence[0], true, 3, List.of());
+            return cluster.node("a2").watermarkNs == 3;
+        });
+        assertThat(cluster.node("a2").marks).containsEntry("ELM", 70L);
     }
 
     private void tick(FeedPublisher feed, int instrument) {

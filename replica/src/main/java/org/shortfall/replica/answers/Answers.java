@@ -34,6 +34,8 @@ public final class Answers {
     private static final List<Reason> RULES_BEHIND =
             List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it lacks a SPAN file or a house schedule"));
 
+    private static final List<Reason> STALLED =
+            List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it has not committed a price epoch that is due"));
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
@@ -237,6 +239,9 @@ public final class Answers {
                     ? Reason.join(SHARD_BEHIND, ofShard)
                     : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
+            if (!isOutOfTouch && freshness.withoutManual(feeds) == 0 && freshness.isEpochOverdue(agedAtNs)) {
+                ofState = Reason.join(STALLED, ofState);
+            }
             List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;
             if (!isOld) {
                 return ofNode;

@@ -135,9 +135,9 @@ public final class Ledgers {
         }
 
         @Override
-        public void wentEx(int instrument, long exTimeNs) {
+        public void wentEx(int instrument, long quote) {
             if (equals(newest)) {
-                desk.wentEx(instrument, exTimeNs);
+                desk.wentEx(instrument, quote);
             }
         }
 

@@ -1,0 +1,183 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.Mentions;
+import org.shortfall.protocol.Watermark;
+
+/**
+ * Keeps the leader from journaling a watermark that does not cover every instrument which the journal takes for named. A
+ * site's watermark covers only what its copy has. So where the best copy lacks some, the feed goes by the watermark that has
+ * come with the ticks of a copy that has them. If none keeps up, they are dropped, no later than the watermark moves on.
+ *
+ * <p>A lost or late message can only drop too much. The site that has the instrument then mentions it again.
+ */
+final class Coverage {
+    /** The most that a feed's watermark waits for a copy, and so the most that its other instruments' ages suffer. */
+    static final long MOST_BEHIND_NS = 2 * Timing.ROUND_NS;
+
+    /** What the next epoch may say. The watermarks hold only together with the drops. */
+    record Claim(List<Watermark> watermarks, List<Mentions> drops) {}
+
+    private record Copy(int site, Watermark watermark) {}
+
+    /** A site has named new instruments of a feed, and the others have had no time to say that they lack them. */
+    private record Introduction(int site, int feed, long atNs) {}
+
+    private record Waiting(Introduction introduction, Mentions mentions) {}
+
+    private final DeskState desk;
+    private final Relays relays;
+    private final List<Introduction> introductions = new ArrayList<>();
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    /** By feed, the best watermark that this term has claimed. */
+    private final Watermarks claimed;
+
+    private long ledSinceNs;
+
+    Coverage(DeskState desk, Relays relays) {
+        this.desk = desk;
+        this.relays = relays;
+        claimed = new Watermarks(desk.catalogue.assignments, desk.time);
+    }
+
+    void beginTerm(long nowNs) {
+        ledSinceNs = nowNs;
+        claimed.clear();
+    }
+
+    /** A peer's mentions count only if its ticks come in time. The feed's watermark then waits for that peer's. */
+    void heard(int peer, Mentions mentions, List<Watermark> own, long nowNs) {
+        Integer feed = desk.catalogue.feeds().get(mentions.feed());
+        if (feed == null || !desk.isLeading() || !keepsUp(peer, feed, own, nowNs)) {
+            return;
+        }
+        if (desk.mentions.lacksAnyOf(mentions) || !keepsUp(desk.options.self(), feed, own, nowNs)) {
+            waiting.add(new Waiting(new Introduction(peer, feed, nowNs), mentions));
+            introduce(peer, feed, nowNs);
+        }
+    }
+
+    /** Lets a copy name instruments once it has reached the feed's watermark, which would cover them at once. */
+    private void admitMentions(List<Watermark> own, long nowNs) {
+        introductions.removeIf(each -> nowNs - each.atNs >= MOST_BEHIND_NS);
+        waiting.removeIf(each -> nowNs - each.introduction.atNs >= MOST_BEHIND_NS);
+        for (Iterator<Waiting> rest = waiting.iterator(); rest.hasNext(); ) {
+            Waiting each = rest.next();
+            if (hasCaughtUp(each.introduction.site, each.introduction.feed, own, nowNs)) {
+                desk.mentions.heard(each.mentions);
+                introduce(each.introduction.site, each.introduction.feed, nowNs);
+                rest.remove();
+            }
+        }
+        int self = desk.options.self();
+        for (int feed : desk.mentions.feedsToMention(nowNs)) {
+            boolean mayMention = hasCaughtUp(self, feed, own, nowNs);
+            if (!mayMention) {
+                desk.mentions.muteAlso(feed);
+            }
+            if (mayMention
+                    || (keepsUp(self, feed, own, nowNs)
+                            && introductions.stream().noneMatch(each -> each.feed == feed))) {
+                introduce(self, feed, nowNs);
+            }
+        }
+    }
+
+    private boolean hasCaughtUp(int site, int feed, List<Watermark> own, long nowNs) {
+        long neededNs = Math.max(claimed.timeNs(feed, nowNs), desk.journaled.timeNs(feed, nowNs));
+        return neededNs == 0
+                || watermarksOf(site, own).stream().anyMatch(each -> each.feed() == feed && each.timeNs() >= neededNs);
+    }
+
+    private void introduce(int site, int feed, long nowNs) {
+        introductions.removeIf(each -> each.site == site && each.feed == feed);
+        introductions.add(new Introduction(site, feed, nowNs));
+    }
+
+    private boolean keepsUp(int site, int feed, List<Watermark> own, long nowNs) {
+        return timelyCopies(feed, own, nowNs).stream().anyMatch(copy -> copy.site == site);
+    }
+
+    /** @param own this site's watermarks */
+    Claim claim(List<Watermark> own, long nowNs) {
+        admitMentions(own, nowNs);
+        Claim claim = new Claim(new ArrayList<>(), new ArrayList<>());
+        if (desk.omissions.isEmpty()) {
+            claim.watermarks.addAll(own);
+            claim.watermarks.addAll(relays.watermarks());
+        } else {
+            desk.catalogue
+                    .feeds()
+                    .forEach((name, feed) -> addTo(claim, name, feed, timelyCopies(feed, own, nowNs), nowNs));
+        }
+        introductions.forEach(each -> limit(claim.watermarks, each, own));
+        claim.watermarks.forEach(each -> claimed.offer(each, nowNs));
+        return claim;
+    }
+
+    private void limit(List<Watermark> watermarks, Introduction introduction, List<Watermark> own) {
+        for (Watermark limit : watermarksOf(introduction.site, own)) {
+            if (limit.feed() == introduction.feed) {
+                watermarks.replaceAll(
+                        each -> each.feed() == limit.feed() && each.timeNs() > limit.timeNs() ? limit : each);
+            }
+        }
+    }
+
+    private List<Watermark> watermarksOf(int site, List<Watermark> own) {
+        return site == desk.options.self() ? own : relays.watermarksOf(site);
+    }
+
+    private void addTo(Claim claim, String name, int feed, List<Copy> copies, long nowNs) {
+        if (copies.isEmpty()) {
+            return;
+        }
+        Watermark best = copies.getFirst().watermark;
+        Watermark covering = best;
+        BitSet lacked = desk.omissions.lackedAt(copies.getFirst().site, feed);
+        for (Copy copy : copies.subList(1, copies.size())) {
+            int before = lacked.cardinality();
+            lacked.and(desk.omissions.lackedAt(copy.site, feed));
+            covering = lacked.cardinality() < before ? copy.watermark : covering;
+        }
+        // A new leader has had no relays yet, however far the election has left the journal behind.
+        boolean mayWait = nowNs - ledSinceNs < MOST_BEHIND_NS
+                || best.timeNs() - desk.journaled.timeNs(feed, nowNs) <= MOST_BEHIND_NS;
+        if (!lacked.isEmpty()) {
+            if (mayWait && !desk.omissions.areLackedEverywhere(lacked, feed)) {
+                return;
+            }
+            claim.drops.add(new Mentions(
+                    name,
+                    lacked.stream().limit(MentionTracker.MOST_AT_ONCE).boxed().toList()));
+        }
+        if (lacked.cardinality() <= MentionTracker.MOST_AT_ONCE) {
+            claim.watermarks.add(covering);
+        }
+    }
+
+    /** The copies whose ticks have reached the leader up to nearly the best watermark, best first. */
+    private List<Copy> timelyCopies(int feed, List<Watermark> own, long nowNs) {
+        List<Copy> copies = new ArrayList<>();
+        for (int site = 0; site < desk.options.members(); site++) {
+            for (Watermark each : watermarksOf(site, own)) {
+                if (each.feed() == feed
+                        && each.instrumentsDigest() == desk.catalogue.assignments.digest(feed)
+                        && each.timeNs() <= desk.time.bounds().clearlyFutureNs(nowNs)
+                        && desk.journaled.timeNs(feed, nowNs) - each.timeNs() < MOST_BEHIND_NS) {
+                    copies.add(new Copy(site, each));
+                }
+            }
+        }
+        copies.sort(Comparator.comparingLong(copy -> -copy.watermark.timeNs()));
+        return copies.stream()
+                .filter(copy -> copies.getFirst().watermark.timeNs() - copy.watermark.timeNs() < MOST_BEHIND_NS)
+                .toList();
+    }
+}

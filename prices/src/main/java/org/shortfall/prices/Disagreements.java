@@ -1,0 +1,82 @@
+package org.shortfall.prices;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The instruments for which one copy of a feed has another price than the journal's for the same time, and which have yet to
+ * be judged. Most such copies are only late, and agree once they have caught up.
+ */
+final class Disagreements {
+    /** The source times of the ticks that may be corrections, and that the journal will not get without a dispute. */
+    private final Long2LongHashMap withheldNs = new Long2LongHashMap(-1);
+
+    private final BitSet unseen = new BitSet();
+
+    // Two generations share one time, so that a feed with coarse times costs a bit for each tick.
+    private final BitSet newer = new BitSet();
+    private final BitSet older = new BitSet();
+    private long olderNotedByNs;
+
+    void watch(int id) {
+        newer.set(id);
+        older.clear(id);
+    }
+
+    /** @param isUnseen the copy did not see what led to this tick */
+    void withhold(int id, long sourceNs, boolean isUnseen) {
+        watch(id);
+        withheldNs.put(id, sourceNs);
+        unseen.set(id, isUnseen);
+    }
+
+    void remove(int id) {
+        newer.clear(id);
+        older.clear(id);
+        withheldNs.remove(id);
+        unseen.clear(id);
+    }
+
+    /**
+     * Those that were noted before the source time which the copy has now reached. By then it has had whatever the journal
+     * had when they were noted.
+     */
+    BitSet takeOverdue(long reachedNs, long sourceNowNs) {
+        BitSet overdue = new BitSet();
+        if (reachedNs >= olderNotedByNs) {
+            overdue.or(older);
+            older.clear();
+        }
+        if (older.isEmpty()) {
+            older.or(newer);
+            newer.clear();
+            olderNotedByNs = sourceNowNs;
+        }
+        return overdue;
+    }
+
+    boolean isEmpty() {
+        return newer.isEmpty() && older.isEmpty();
+    }
+
+    boolean isWithholding() {
+        return !withheldNs.isEmpty();
+    }
+
+    IntStream withheld() {
+        return withheldNs.keySet().stream().mapToInt(Long::intValue);
+    }
+
+    boolean isWithheld(int id) {
+        return withheldNs.containsKey(id);
+    }
+
+    long sourceNs(int id) {
+        return withheldNs.get(id);
+    }
+
+    boolean isUnseen(int id) {
+        return unseen.get(id);
+    }
+}

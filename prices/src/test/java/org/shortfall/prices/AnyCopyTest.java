@@ -1,0 +1,225 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static org.shortfall.prices.Durations.MS;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.Corrections;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.FeedOutcome;
+
+/**
+ * A source that often gives several prices for one time, and three truthful copies of it that lag, die, skip and repeat
+ * messages, replay, and leave instruments out. A fresh mark must be a price that was the source's last within 250 ms.
+ */
+class AnyCopyTest {
+    private static final int INSTRUMENTS = 8;
+
+    private record Print(int id, long price, long timeNs, long publishedNs) {}
+
+    private final List<Print> prints = new ArrayList<>();
+    private final List<List<Print>> byInstrument = new ArrayList<>();
+    private final List<Copy> copies = new ArrayList<>();
+    private FakeShard shard;
+    private SplittableRandom random;
+    private boolean isQuiet;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(long seed) {
+        open(seed);
+        for (int fault = 0; fault < 20; fault++) {
+            copies.get(random.nextInt(3)).misbehave();
+            shard.time.runMs(random.nextInt(400));
+        }
+
+        isQuiet = true;
+        copies.forEach(copy -> copy.restart(0, 0, new BitSet()));
+        shard.time.runMs(400);
+        printAll();
+        shard.time.runMs(400);
+        for (FakeSite site : shard.sites) {
+            for (int id = 0; id < INSTRUMENTS; id++) {
+                assertThat(site.holdersAgeMs(id)).isLessThanOrEqualTo(Limits.FRESH_MS);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void copiesThatOnlyLagMakeNothingStale(long seed) {
+        open(seed);
+        for (int ms = 0; ms < 2_000; ms++, shard.time.runMs(1)) {
+            for (FakeSite site : shard.sites) {
+                assertThat(site.unmentioned.isEmpty() && site.desk.freshness().areLive(1))
+                        .isTrue();
+            }
+        }
+    }
+
+    private void open(long seed) {
+        shard = new FakeShard(seed);
+        random = new SplittableRandom(seed);
+        for (int id = 0; id < INSTRUMENTS; id++) {
+            shard.define(id, FakeFeed.stock("S" + id, "main"), 0);
+            byInstrument.add(new ArrayList<>());
+        }
+        printAll();
+        shard.time.runMs(1_000);
+        shard.sites.forEach(site -> copies.add(new Copy(site)));
+        shard.time.every(5 * MS, () -> copies.forEach(Copy::send));
+        shard.time.runMs(300);
+        shard.time.every(5 * MS, this::trade);
+        shard.time.every(3 * MS, () -> shard.sites.forEach(this::judge));
+    }
+
+    private void printAll() {
+        for (int id = 0; id < INSTRUMENTS; id++) {
+            print(id, shard.time.nowNs);
+        }
+    }
+
+    private void trade() {
+        if (!isQuiet && random.nextInt(4) == 0) {
+            int id = (int) (INSTRUMENTS * Math.pow(random.nextDouble(), 4));
+            print(
+                    id,
+                    random.nextBoolean()
+                            ? shard.time.nowNs
+                            : byInstrument.get(id).getLast().timeNs);
+        }
+    }
+
+    private void print(int id, long timeNs) {
+        // A watermark of this very instant may have been sent already.
+        prints.add(new Print(id, 100 + random.nextInt(8), timeNs, shard.time.nowNs + 1));
+        byInstrument.get(id).add(prints.getLast());
+    }
+
+    private void judge(FakeSite site) {
+        for (int id = 0; id < INSTRUMENTS && !site.marks.isEmpty(); id++) {
+            if (site.holdersAgeMs(id) <= Limits.FRESH_MS
+                    && !wasLatelyTheLast(id, site.marks.get(id).price())) {
+                fail(
+                        "site %d calls %s of instrument %d fresh at %d",
+                        site.number, site.marks.get(id), id, shard.time.nowNs);
+            }
+        }
+    }
+
+    private boolean wasLatelyTheLast(int id, long price) {
+        for (Print print : byInstrument.get(id).reversed()) {
+            if (print.price == price || shard.time.nowNs - print.publishedNs > Timing.FRESH_NS) {
+                return print.price == price;
+            }
+        }
+        return false;
+    }
+
+    /** One site's handler. It either passes on every tick, or conflates and dates them as the Java publisher does. */
+    private final class Copy {
+        private final FakeSite site;
+        private final boolean conflates = random.nextBoolean();
+        private final Map<Integer, Print> latest = new TreeMap<>();
+        private final List<FeedMessage> sent = new ArrayList<>();
+        private Corrections corrections;
+        private BitSet omitted;
+        private long lagNs;
+        private long reachedNs;
+        private long sequence;
+        private int next;
+        private boolean owesImage;
+        private boolean isDead;
+
+        Copy(FakeSite site) {
+            this.site = site;
+            restart(0, random.nextLong(40) * MS, new BitSet());
+        }
+
+        void misbehave() {
+            switch (random.nextInt(7)) {
+                case 0 -> isDead = true;
+                case 1 -> sequence++;
+                case 2 -> lagNs = random.nextLong(300) * MS;
+                case 3 -> restart(random.nextLong(800) * MS, 0, new BitSet());
+                case 4 -> restart(0, 0, BitSet.valueOf(new long[] {random.nextLong(1 << INSTRUMENTS)}));
+                case 5 -> restart(0, random.nextLong(40) * MS, new BitSet());
+                default -> sent.stream().filter(_ -> random.nextInt(4) == 0).forEach(site::publish);
+            }
+        }
+
+        /** A new process, which starts from the source's prices of a while ago. */
+        void restart(long backNs, long newLagNs, BitSet leftOut) {
+            lagNs = newLagNs;
+            omitted = leftOut;
+            reachedNs = shard.time.nowNs - lagNs - backNs;
+            corrections = new Corrections();
+            latest.clear();
+            sent.clear();
+            for (next = 0; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {
+                latest.put(prints.get(next).id, prints.get(next));
+            }
+            sequence = 0;
+            owesImage = true;
+            isDead = false;
+        }
+
+        void send() {
+            if (isDead) {
+                return;
+            }
+            reachedNs = Math.clamp(shard.time.nowNs - lagNs, reachedNs, reachedNs + 15 * MS);
+            List<Print> news = new ArrayList<>();
+            for (; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {
+                Print print = prints.get(next);
+                Print last = latest.get(print.id);
+                long timeNs = conflates
+                        ? corrections.date(print.id, print.price, print.timeNs, last.price, last.timeNs)
+                        : print.timeNs;
+                latest.put(print.id, new Print(print.id, print.price, timeNs, print.publishedNs));
+                news.removeIf(earlier -> conflates && earlier.id == print.id);
+                news.add(latest.get(print.id));
+            }
+            FeedMessage message = new FeedMessage(
+                    "main",
+                    ++sequence,
+                    owesImage,
+                    0,
+                    true,
+                    reachedNs,
+                    columns(owesImage ? latest.values() : news),
+                    conflates);
+            if (!owesImage && !news.isEmpty()) {
+                sent.add(message);
+            }
+            owesImage = site.publish(message).status() != FeedOutcome.Status.ACCEPTED;
+        }
+
+        private Ticks columns(Collection<Print> all) {
+            List<Print> rows =
+                    all.stream().filter(print -> !omitted.get(print.id)).toList();
+            return new Ticks(
+                    rows.stream().mapToInt(Print::id).toArray(),
+                    List.of(),
+                    rows.stream().mapToLong(Print::price).toArray(),
+                    rows.stream().mapToLong(Print::timeNs).toArray());
+        }
+    }
+}
