@@ -168,6 +168,36 @@ class RecoveredShardTest {
         assertThat(objections(Rows.terms("Y multiplier=20"))).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsSavedUnderALostNameWaitsForIt(boolean isNewSymbol) {
+        Input naming = isNewSymbol ? StockDesk.rename("X", "Y", 30) : Inputs.stock("Y", 100);
+        lose(naming);
+        again(Rows.terms("Y long_rate=0.9 stated_at=66"));
+        again(new PriceOverride("Y", price("95"), "kim", "halted", 67 * SECOND));
+        again(StockDesk.dividend(1, "Y", 80));
+
+        again(naming);
+        for (Desk shard : List.of(first, second)) {
+            shard.fill("A", "Y", 10, "95", 75);
+            shard.clock(90);
+        }
+
+        assertAlike("Y");
+    }
+
+    @Test
+    void aTermThatHasWaitedForItsNameDoesNotReplaceALaterOne() {
+        Input renaming = StockDesk.rename("X", "Y", 30);
+        lose(renaming);
+        again(Rows.terms("Y long_rate=0.9 short_rate=0.8 stated_at=66"));
+        again(Rows.terms("X long_rate=0.5 stated_at=68"));
+
+        again(renaming);
+
+        assertAlike("Y");
+    }
+
     private Map<Integer, String> objections(Input input) {
         return first.rig.await(done -> first.rig.ledger.objections(List.of(input), done));
     }

@@ -18,8 +18,10 @@ import org.shortfall.protocol.Carried;
 /**
  * Keeps the times of what the deciding shard carries here. After its recovery that shard accepts the old files again, one by one,
  * and they must not replace the later statements that it has lost and this shard has not.
+ *
+ * @param hasWaited later inputs may have been applied here before this one
  */
-public record CarriedTimes(Sections state, Carried batch) {
+public record CarriedTimes(Sections state, Carried batch, boolean hasWaited) {
     public Verdict take(Input input, Function<Input, Verdict> apply) {
         if (!batch.version().has(RuleChange.VALUES_KEEP_THEIR_TIMES)) {
             return apply.apply(input);
@@ -48,7 +50,7 @@ public record CarriedTimes(Sections state, Carried batch) {
 
     private Verdict take(Input sent, Input plain, long statedNs, Function<Input, Verdict> apply) {
         Restatements restatements = new Restatements(state);
-        Input rest = recoveredNs() == 0 ? sent : withoutSuperseded(sent, plain, statedNs);
+        Input rest = recoveredNs() == 0 && !hasWaited ? sent : withoutSuperseded(sent, plain, statedNs);
         Verdict verdict = rest == null ? Verdict.DUPLICATE : apply.apply(rest);
         int id = restatements.idOf(plain);
         if (verdict.holds() && id >= 0) {
@@ -83,8 +85,9 @@ public record CarriedTimes(Sections state, Carried batch) {
     /** A shard that has been recovered itself may need a repeat with no time to catch up. */
     private boolean isLostAndLater(long heldNs, long statedNs) {
         return heldNs > Math.max(statedNs, TermTimes.NEVER)
-                && heldNs < recoveredNs()
-                && (statedNs > 0 || state.recoveries.ids().isEmpty());
+                && (hasWaited
+                        || (heldNs < recoveredNs()
+                                && (statedNs > 0 || state.recoveries.ids().isEmpty())));
     }
 
     /** The end of the second in which the deciding shard was last recovered, or zero. */

@@ -193,6 +193,17 @@ public final class Propagation implements Section {
         accepted = 0;
     }
 
+    /** Applies an input that has waited since its batch was taken, as of that batch. */
+    void retake(Carried batch, Runnable apply) {
+        Carried present = taking;
+        long presentNs = acceptedNs;
+        taking = batch;
+        acceptedNs = batch.acceptedNs();
+        apply.run();
+        taking = present;
+        acceptedNs = presentNs;
+    }
+
     public boolean isNext(Carried batch) {
         return has(batch.origin(), batch.after()) && !has(batch.origin(), batch.number());
     }
