@@ -254,7 +254,9 @@ final class QualifiedRow implements Fields {
         }
         return Decimals.of(
                 column,
-                currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
+                currency == null
+                        ? value
+                        : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined, directory));
     }
 
     /** Whether a price or a strike has a currency's sign or code in its cell. */

@@ -33,7 +33,9 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                 notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
         if (heading.event() == Event.BUST) {
             ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(traded) : null;
-            boolean namesNoKind = busted != null && securities.namesNoKind(report, busted.instrument());
+            boolean namesNoKind = busted != null
+                    && (securities.namesNoKind(report, busted.instrument())
+                            || !rootInPlaceOfContract().isEmpty());
             return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
         }
         Notice.Figures figures = figuresOf(notice);
@@ -51,7 +53,7 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                             || report.first(Field.SECURITY_TYPE).equals("CS"));
             amounts = new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price());
             try {
-                charges = liesOnNoFill(notice) ? inCurrency(amounts.read(), defined) : amounts.read();
+                charges = needsItsOwnCurrency(notice) ? inCurrency(amounts.read(), defined) : amounts.read();
             } catch (InvalidInputException e) {
                 flaw = "the trade is booked without its charges: " + e.getMessage();
             }
@@ -94,9 +96,19 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         };
     }
 
-    private boolean liesOnNoFill(Notice notice) {
+    private boolean needsItsOwnCurrency(Notice notice) {
         return notice instanceof Notice.OrderTotal
-                || (legsComeApart && (notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended));
+                || ((notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended)
+                        && (legsComeApart || hasSeveralCurrencies()));
+    }
+
+    /** A summary's charges go with its first leg, whose currency is theirs only if the whole spread has no other. */
+    private boolean hasSeveralCurrencies() {
+        Stream<String> stated = Stream.concat(
+                        Stream.of(heading.currency()), heading.report().every(Field.LEG_CURRENCY))
+                .filter(code -> !code.isEmpty())
+                .map(code -> Denomination.of(code).currency());
+        return Stream.concat(stated, currenciesOfLegs().stream()).distinct().count() > 1;
     }
 
     /** An {@link OrderSummary} has no instrument from which the shard could take a charge's currency. */
@@ -113,20 +125,24 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         if (!heading.currency().isEmpty()) {
             return Denomination.of(heading.currency()).currency();
         }
+        List<String> currencies = currenciesOfLegs();
+        if (currencies.size() != 1) {
+            throw new InvalidInputException(
+                    Field.CURRENCY + " is missing, and no defined instrument gives their currency");
+        }
+        return currencies.getFirst();
+    }
+
+    private List<String> currenciesOfLegs() {
         Tags report = heading.report();
         LocalDate date = heading.id(Side.BUY).tradeDate();
-        List<String> currencies = (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
+        return (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
                 .stream()
                         .flatMap(leg -> Stream.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date))))
                         .flatMap(name -> Stream.ofNullable(securities.definition(name)))
                         .map(Instrument::currency)
                         .distinct()
                         .toList();
-        if (currencies.size() != 1) {
-            throw new InvalidInputException(
-                    Field.CURRENCY + " is missing, and no defined instrument gives their currency");
-        }
-        return currencies.getFirst();
     }
 
     private void checkUnbookedFields(Notice notice, String meant) {
@@ -155,25 +171,46 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                 : OVER_SEVERAL_DAYS.contains(report.text(Field.TIME_IN_FORCE));
     }
 
-    /** A bust needs no figures, so what can't be read of them is passed over. Null if nothing is left. */
+    /** A bust needs no figures, but one that states a figure which can't be read is rejected. Null if it states none. */
     private ReportDetails.@Nullable Busted busted(String traded) {
         Tags report = heading.report();
-        String name = requireNonNullElse(
-                Heading.ifReadable(() -> securities.name(report, heading.id().tradeDate())), "");
+        Quantity size = report.states(Field.LAST_QTY)
+                ? Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY))
+                        .abs()
+                : Quantity.ZERO;
+        String root = rootInPlaceOfContract();
+        if (!root.isEmpty()) {
+            if (!traded.isEmpty() && !securities.isRootOf(root, traded)) {
+                throw new InvalidInputException("it busts a contract on " + root + ", and its trade is in " + traded);
+            }
+            return new ReportDetails.Busted(traded.isEmpty() ? root : "", size, priceIn(traded));
+        }
+        String name = securities.namesOne(report, InstrumentFields.REPORT)
+                ? securities.name(report, heading.id().tradeDate())
+                : "";
         // A name that is not defined may be the venue's code for the product.
         String known = securities.definition(name) == null && securities.namesNoKind(report, name) ? "" : name;
-        Quantity size = Heading.ifReadable(
-                () -> Quantity.of("", report.number(Field.LAST_QTY)).abs());
         String meant = securities.meantBy(report, known, traded);
-        Long price = meant.isEmpty()
+        return meant.isEmpty() && !report.has(Field.LAST_QTY)
                 ? null
-                : Heading.ifReadable(
-                        () -> securities.price(report, InstrumentFields.REPORT, meant, heading.currency()));
-        return meant.isEmpty() && size == null
-                ? null
-                : new ReportDetails.Busted(
-                        meant.equals(known) ? known : "",
-                        requireNonNullElse(size, Quantity.ZERO),
-                        requireNonNullElse(price, 0L));
+                : new ReportDetails.Busted(meant.equals(known) ? known : "", size, priceIn(meant));
+    }
+
+    /** A venue may bust a contract under its product's code alone. Empty for any other bust. */
+    private String rootInPlaceOfContract() {
+        Tags report = heading.report();
+        return securities.namesOne(report, InstrumentFields.REPORT)
+                        && Heading.ifReadable(() ->
+                                        securities.name(report, heading.id().tradeDate()))
+                                == null
+                ? securities.bareRoot(report)
+                : "";
+    }
+
+    /** Zero if the price is not stated, or the instrument is not known. */
+    private long priceIn(String instrument) {
+        return instrument.isEmpty() || !heading.report().states(Field.LAST_PX)
+                ? 0
+                : securities.price(heading.report(), InstrumentFields.REPORT, instrument, heading.currency());
     }
 }

@@ -113,6 +113,9 @@ record InstrumentFields(
                 && SecurityKinds.mayNameTheIssuersStock(name)) {
             kinds = Description.both(kinds, Description.OPTIONS);
         }
+        if (SecurityKinds.isHeldAsNoStock(tags.text(type), tags.text(cfi), name)) {
+            kinds = Description.both(kinds, Set.of(Kind.BOND));
+        }
         long struck = tags.has(strike) ? Decimals.of(strike.toString(), tags.number(strike)) : 0;
         // Some senders fill every field, so a stock's PutOrCall is 0 and its strike is too.
         if (struck != 0 || Description.OPTIONS.containsAll(kinds)) {
@@ -124,7 +127,8 @@ record InstrumentFields(
         return new Description(name, root, kinds, mayMature ? maturity(tags) : null, struck);
     }
 
-    private @Nullable Maturity maturity(Tags tags) {
+    @Nullable
+    Maturity maturity(Tags tags) {
         Optional<LocalDate> exact = tags.date(date);
         if (!tags.has(month)) {
             return exact.map(Maturity::on).orElse(null);

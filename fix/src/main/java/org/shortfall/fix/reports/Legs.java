@@ -69,13 +69,21 @@ record Legs(Heading heading, Securities securities) {
                 .toList();
     }
 
-    /** In an ExecutionReport, LegQty is the whole order's. */
     private BigDecimal size(Tags leg) {
+        BigDecimal size = statedSize(leg);
+        if (size.signum() == 0 && heading.event() == Event.TRADE) {
+            throw new InvalidInputException("a leg's quantity must be positive");
+        }
+        return size;
+    }
+
+    /** In an ExecutionReport, LegQty is the whole order's. */
+    private BigDecimal statedSize(Tags leg) {
         Tags report = heading.report();
-        if (leg.has(Field.LEG_LAST_QTY)) {
+        if (leg.states(Field.LEG_LAST_QTY)) {
             return leg.number(Field.LEG_LAST_QTY);
         }
-        if (leg.has(Field.LEG_QTY) && (heading.form() == Heading.Form.TRADE_CAPTURE || fillsWholeOrder())) {
+        if (leg.states(Field.LEG_QTY) && (heading.form() == Heading.Form.TRADE_CAPTURE || fillsWholeOrder())) {
             return leg.number(Field.LEG_QTY);
         }
         if (leg.has(Field.LEG_RATIO_QTY)) {

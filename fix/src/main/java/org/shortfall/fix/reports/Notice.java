@@ -1,5 +1,6 @@
 package org.shortfall.fix.reports;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,12 @@ sealed interface Notice {
      */
     record Amended(Target target, @Nullable Figures figures, boolean needsItsTrade) implements Notice {}
 
-    /** The same for all the legs of a summary. */
-    record SpreadAmended(Target target, boolean isBust, List<Execution> legs) implements Notice {}
+    /**
+     * The same for all the legs of a summary.
+     *
+     * @param lots the summary's own quantity, or zero if it states none
+     */
+    record SpreadAmended(Target target, boolean isBust, List<Execution> legs, BigDecimal lots) implements Notice {}
 
     /** What a correction gives its trade. The instrument is empty if it stays. */
     record Figures(String instrument, Quantity size, long price) {}

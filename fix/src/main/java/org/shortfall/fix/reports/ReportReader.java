@@ -2,6 +2,7 @@ package org.shortfall.fix.reports;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,7 @@ final class ReportReader {
                     extras,
                     headings.getFirst().amends(),
                     List.of(),
-                    textIfNamesNoContract(text, headings.getFirst()));
+                    textIfNamesNoContract(text, headings.getFirst(), extras));
         } catch (RuntimeException e) {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
@@ -152,11 +153,11 @@ final class ReportReader {
         return Boolean.TRUE.equals(Heading.ifReadable(() -> isSummary(heading)));
     }
 
-    private static String textIfNamesNoContract(String text, Heading heading) {
+    private static String textIfNamesNoContract(String text, Heading heading, List<Extras> extras) {
         Tags report = heading.report();
         boolean statesKind =
                 report.has(Field.SYMBOL) && (report.has(Field.SECURITY_TYPE) || report.has(Field.CFI_CODE));
-        return heading.amends() == null || statesKind ? "" : text;
+        return heading.amends() == null || (statesKind && extras.stream().noneMatch(Extras::namesNoKind)) ? "" : text;
     }
 
     private static Form formOf(String type, boolean isWrapped) {
@@ -193,6 +194,10 @@ final class ReportReader {
         if (isSummary(heading)) {
             return summary(heading, securities, event);
         }
+        boolean describesItsTrade = event != Event.TRADE && securities.describesWithoutNaming(report);
+        if (describesItsTrade && !traded.isEmpty()) {
+            securities.requireDescribes(report, traded, heading.id().tradeDate());
+        }
         if (event == Event.BUST) {
             return new Notice.Amended(target(heading, heading.id().side()), null, false);
         }
@@ -210,7 +215,8 @@ final class ReportReader {
         if (event == Event.CORRECTION) {
             boolean needsItsTrade = traded.isEmpty()
                     && (name.isEmpty() || securities.namesNoKind(report, name))
-                    && (securities.pricesDependOnContract(name, heading.currency())
+                    && (describesItsTrade
+                            || securities.pricesDependOnContract(name, heading.currency())
                             || ChargeFields.dependOnContract(heading));
             return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price), needsItsTrade);
         }
@@ -235,9 +241,14 @@ final class ReportReader {
         Legs legs = new Legs(heading, securities);
         if (event != Event.TRADE) {
             boolean isBust = event == Event.BUST;
-            List<Execution> corrected = isBust ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
+            Tags report = heading.report();
+            BigDecimal lots = report.states(Field.LAST_QTY)
+                    ? report.number(Field.LAST_QTY).abs()
+                    : BigDecimal.ZERO;
+            boolean givesNoLegs = isBust && (lots.signum() == 0 || !report.states(Field.LEG_LAST_PX));
+            List<Execution> stated = givesNoLegs ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
             return new Notice.SpreadAmended(
-                    target(heading, Side.BUY), isBust, requireNonNullElse(corrected, List.of()));
+                    target(heading, Side.BUY), isBust, requireNonNullElse(stated, List.of()), lots);
         }
         ExecutionId id = heading.id(Side.BUY);
         long timeNs = heading.tradeTimeNs();

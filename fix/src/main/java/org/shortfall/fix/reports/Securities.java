@@ -95,6 +95,21 @@ final class Securities {
         return tags.has(nameField(block));
     }
 
+    /** Whether a bust or correction has no name for its instrument, but other fields that say which it is or how it is paid for. */
+    boolean describesWithoutNaming(Tags report) {
+        InstrumentFields block = InstrumentFields.REPORT;
+        return !namesOne(report, block) && block.describing().stream().anyMatch(report::states);
+    }
+
+    /** Those fields can't give the trade another instrument, so they must fit the one that it has. */
+    void requireDescribes(Tags report, String traded, LocalDate tradeDate) {
+        String described = search(report, InstrumentFields.REPORT, tradeDate, traded, false)
+                .name();
+        if (!unpadded(described).equals(unpadded(traded))) {
+            throw new InvalidInputException("it describes " + described + ", and its trade is in " + traded);
+        }
+    }
+
     /** Whether the report gives nothing but a name that may be the root of a contract. */
     boolean namesNoKind(Tags report, String name) {
         Instrument defined = definition(name);
@@ -106,10 +121,7 @@ final class Securities {
 
     /** The instrument in whose terms a bust or correction is read: its trade's, if it names none or only a root. */
     String meantBy(Tags report, String name, String traded) {
-        boolean meansIt = name.isEmpty()
-                || (!traded.isEmpty()
-                        && namesNoKind(report, name)
-                        && Roots.isRootOf(name, definition(name) != null, traded, definition(traded)));
+        boolean meansIt = name.isEmpty() || (!traded.isEmpty() && namesNoKind(report, name) && isRootOf(name, traded));
         return meansIt ? traded : name;
     }
 
@@ -119,8 +131,11 @@ final class Securities {
                 .keySet();
         return name.isEmpty()
                 ? !scaled.isEmpty() || !currency.isEmpty()
-                : scaled.stream()
-                        .anyMatch(other -> Roots.isRootOf(name, definition(name) != null, other, definition(other)));
+                : scaled.stream().anyMatch(other -> isRootOf(name, other));
+    }
+
+    boolean isRootOf(String root, String contract) {
+        return Roots.isRootOf(root, definition(root) != null, contract, definition(contract));
     }
 
     private static boolean namesAContract(String name, @Nullable Instrument defined) {
@@ -132,6 +147,18 @@ final class Securities {
     String name(Tags report, LocalDate tradeDate) {
         return noted(contracts.find(
                 report, tradeDate, directory, fields -> search(fields, InstrumentFields.REPORT, tradeDate)));
+    }
+
+    /** The product's code, if that and a kind of contract are all that the report gives. Otherwise empty. */
+    String bareRoot(Tags report) {
+        InstrumentFields block = InstrumentFields.REPORT;
+        String name = report.required(nameField(block));
+        Description described = block.describe(report, name, name);
+        boolean isBare = Description.CONTRACTS.containsAll(described.kinds())
+                && described.maturity() == null
+                && described.strike() == 0
+                && !namesAContract(name, directory.find(name));
+        return isBare ? name : "";
     }
 
     /** The summary's own subtype, product and settlement count for each leg. */
@@ -156,6 +183,11 @@ final class Securities {
         boolean bySymbol = field.equals(block.symbol());
         String name = tags.required(field)
                 + (bySymbol ? tags.find(block.suffix()).map(it -> "." + it).orElse("") : "");
+        return search(tags, block, tradeDate, name, bySymbol);
+    }
+
+    private Contracts.Found search(
+            Tags tags, InstrumentFields block, LocalDate tradeDate, String name, boolean bySymbol) {
         String root = bySymbol ? name : tags.find(block.symbol()).orElse(name);
         Description described = block.describe(tags, name, root);
         // A futures exchange gives the product's code as the Symbol, and the contract's name as its description.
@@ -363,7 +395,7 @@ final class Securities {
                 claim(name, Claims.of(stated));
             }
             if (defined == null || defined.kind() != Kind.FX) {
-                price = stated.convert(price, name, defined);
+                price = stated.convert(price, name, defined, directory);
             } else if (!stated.equals(Denomination.of(defined.instrument()))) {
                 // In a trade of currencies, the one that is stated is the one that the side and the quantity are of.
                 throw new InvalidInputException(

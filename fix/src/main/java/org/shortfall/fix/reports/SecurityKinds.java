@@ -33,6 +33,12 @@ final class SecurityKinds {
     private static final Predicate<String> TICKER = matching("[A-Z]+");
     private static final Predicate<String> WARRANTS_TICKER = matching("[A-Z]{4}[WRZ]|[A-Z]+(WS|WT|RT)");
 
+    private static final Predicate<String> PREFERRED_TICKER = matching("[A-Z]{4}[G-PZ]|[A-Z]+PR[A-Z]?");
+    private static final Predicate<String> PREFERRED_CFI = matching("E[PFR].*");
+
+    /** Convertibles, bonds with warrants, medium-term notes, and municipal, mortgage-backed and asset-backed bonds. */
+    private static final Predicate<String> UNLISTED_DEBT = matching("D[CWTNGA].*");
+
     private SecurityKinds() {}
 
     private static Predicate<String> matching(String pattern) {
@@ -147,6 +153,14 @@ final class SecurityKinds {
             case "1" -> Set.of(Kind.CALL);
             default -> throw tags.invalid(field, "0 or 1");
         };
+    }
+
+    /** Preferred shares and exchange-traded notes are held as stock under names of their own, and never as their issuer's common stock. */
+    static boolean isHeldAsNoStock(String type, String cfi, String name) {
+        if (cfi.startsWith("D")) {
+            return !type.equals("ETN") && !type.equals("ETF") && (UNLISTED_DEBT.test(cfi) || TICKER.test(name));
+        }
+        return (type.equals("PS") || PREFERRED_CFI.test(cfi)) && TICKER.test(name) && !PREFERRED_TICKER.test(name);
     }
 
     static boolean isWarrantOrRight(String type, String cfi) {

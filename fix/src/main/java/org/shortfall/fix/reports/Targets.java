@@ -24,6 +24,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Report;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.model.StrayAmendment;
@@ -227,7 +228,22 @@ final class Targets {
                     leg.timeNs()));
             sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
         }
-        return Step.of(reports).and(sent);
+        List<Execution> standing =
+                legs.stream().flatMap(leg -> sightings.tradeOf(leg).stream()).toList();
+        List<ReportDetails.Busted> busted =
+                amended.isBust() && standing.size() == legs.size() ? BustedLegs.of(amended, standing) : List.of();
+        return Step.of(reports)
+                .and(sent)
+                .and(IntStream.range(0, busted.size())
+                        .mapToObj(leg -> new ReportDetails(
+                                (ExecutionId) reports.get(leg).id(),
+                                false,
+                                List.of(),
+                                false,
+                                busted.get(leg),
+                                null,
+                                true))
+                        .toList());
     }
 
     private static Notice.Figures figures(Notice.SpreadAmended amended, List<Sighting> booked, int index) {

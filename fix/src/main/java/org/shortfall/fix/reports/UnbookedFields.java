@@ -1,7 +1,6 @@
 package org.shortfall.fix.reports;
 
 import java.math.BigDecimal;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import org.shortfall.model.naming.Conditions;
 import org.shortfall.model.naming.Conditions.Term;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
+import org.shortfall.model.naming.Maturity;
 
 /**
  * Checks the fields that can change what is owed, and that nothing books. The trade is booked without them, and each refusal here
@@ -115,7 +115,7 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
                 requireSameUnderlying(defined);
             }
         } else if (defined != null && defined.kind() == Kind.BOND) {
-            requireSameMaturity(block.date(), defined);
+            requireSameMaturity(block, defined);
         }
     }
 
@@ -135,9 +135,13 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         if (heading.report().states(Field.END_DATE)) {
             securities.allow(name, Description.CONTRACTS::contains);
         }
-        if (tags.states(block.date())
-                && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
-            tags.date(block.date()).ifPresent(date -> conditions.add(Term.MATURITY, date));
+        Maturity maturity = statedMaturity(block);
+        if (maturity != null && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
+            if (maturity.date() == null) {
+                securities.allow(name, kind -> kind != Kind.BOND);
+            } else {
+                conditions.add(Term.MATURITY, maturity.date());
+            }
         }
         tags.every(isLeg ? Field.LEG_STRIKE_CURRENCY : Field.STRIKE_CURRENCY)
                 .forEach(stated ->
@@ -212,11 +216,16 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
     }
 
     /** An issuer's bonds may share a Symbol. */
-    private void requireSameMaturity(Field field, Instrument bond) {
-        LocalDate stated = tags.states(field) ? tags.date(field).orElse(null) : null;
-        if (stated != null && !Conditions.maturesAbout(bond, stated)) {
-            throw tags.invalid(field, "that of " + name + ", " + bond.expiry());
+    private void requireSameMaturity(InstrumentFields block, Instrument bond) {
+        Maturity stated = statedMaturity(block);
+        if (stated != null && stated.days().noneMatch(day -> Conditions.maturesAbout(bond, day))) {
+            throw tags.invalid(
+                    tags.states(block.date()) ? block.date() : block.month(), "that of " + name + ", " + bond.expiry());
         }
+    }
+
+    private @Nullable Maturity statedMaturity(InstrumentFields block) {
+        return tags.states(block.date()) || tags.states(block.month()) ? block.maturity(tags) : null;
     }
 
     private static void requireCurrency(Tags tags, Field field, String currency) {

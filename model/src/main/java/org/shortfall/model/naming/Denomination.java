@@ -47,7 +47,7 @@ public record Denomination(String currency, boolean inHundredths) {
      * @param defined null if the instrument is not defined yet
      * @throws InvalidInputException if that would take a rate of exchange, or a guess
      */
-    public BigDecimal convert(BigDecimal price, String name, @Nullable Instrument defined) {
+    public BigDecimal convert(BigDecimal price, String name, @Nullable Instrument defined, Directory directory) {
         if (defined == null) {
             if (inHundredths) {
                 throw new InvalidInputException("the price is in " + this + ", and " + name + " is not defined");
@@ -58,14 +58,30 @@ public record Denomination(String currency, boolean inHundredths) {
         if (defined.kind() == Kind.FX && equals(of(name))) {
             return price;
         }
-        Denomination marked = of(defined);
+        Instrument quotedAs = quotedAs(defined, directory);
+        Denomination marked = of(quotedAs);
         if (equals(marked)) {
             return price;
         }
-        if (defined.kind() != Kind.STOCK || !currency.equals(marked.currency)) {
+        if (quotedAs.kind() != Kind.STOCK || !currency.equals(marked.currency)) {
             throw new InvalidInputException("the price is in %s, but %s is priced in %s".formatted(this, name, marked));
         }
         return in(marked, price);
+    }
+
+    /** An option's strike is compared with its underlying's mark, so one that delivers its multiplier is marked in the same hundredths. */
+    private static Instrument quotedAs(Instrument defined, Directory directory) {
+        Instrument under =
+                defined.kind().isOption() && defined.underlying() != null ? directory.find(defined.underlying()) : null;
+        if (under == null || !of(under).inHundredths()) {
+            return defined;
+        }
+        if (defined.deliverable() != null || !defined.currency().equals(under.currency())) {
+            throw new InvalidInputException(
+                    "%s is marked in %s, so give the price of %s with no currency, in the units of its multiplier"
+                            .formatted(under.instrument(), of(under), defined.instrument()));
+        }
+        return under;
     }
 
     @Override

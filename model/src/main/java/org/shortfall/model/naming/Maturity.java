@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date, bool
 
     public static Maturity inWeek(YearMonth month, int week) {
         return new Maturity(month, month.atDay(1).with(TemporalAdjusters.dayOfWeekInMonth(week, DayOfWeek.FRIDAY)));
+    }
+
+    /** The stated day, or else every day of the month. */
+    public Stream<LocalDate> days() {
+        LocalDate first = nearestMonth().atDay(1);
+        return date != null ? Stream.of(date) : first.datesUntil(first.plusMonths(1));
     }
 
     /** FIX 4.2 states a day of expiry as a month and a day, so a month that holds the date need not be the contract's. */

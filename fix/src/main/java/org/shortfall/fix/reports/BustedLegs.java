@@ -1,0 +1,58 @@
+package org.shortfall.fix.reports;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.shortfall.model.Execution;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportDetails.Busted;
+
+/** What a bust of a spread's summary states of each leg. The shard compares that with the leg, as it does for any bust. */
+final class BustedLegs {
+    private BustedLegs() {}
+
+    /**
+     * Empty if the bust states no figures.
+     *
+     * @param standing the booked legs, with any corrections
+     */
+    static List<Busted> of(Notice.SpreadAmended bust, List<Execution> standing) {
+        List<Busted> booked = standing.stream().map(BustedLegs::figures).toList();
+        if (bust.legs().isEmpty()) {
+            return bust.lots().signum() == 0 ? List.of() : scaled(booked, bust.lots());
+        }
+        List<Busted> stated = bust.legs().stream().map(BustedLegs::figures).toList();
+        if (stated.size() == booked.size() && stated.containsAll(booked)) {
+            return booked;
+        }
+        // The shard would undo the legs that fit, and leave the others.
+        if (stated.size() != booked.size()
+                || IntStream.range(0, stated.size())
+                        .anyMatch(leg -> stated.get(leg).equals(booked.get(leg)))) {
+            throw new InvalidInputException("the bust states other legs than its spread has");
+        }
+        return stated;
+    }
+
+    /** A summary's own quantity is not kept. It is that of a leg with the ratio 1, or else the legs' greatest common divisor. */
+    private static List<Busted> scaled(List<Busted> booked, BigDecimal lots) {
+        long divisor = booked.stream()
+                .map(leg -> BigInteger.valueOf(leg.size().millionths()))
+                .reduce(BigInteger.ZERO, BigInteger::gcd)
+                .longValueExact();
+        if (divisor == 0
+                || booked.stream().anyMatch(leg -> leg.size().toBigDecimal().compareTo(lots) == 0)) {
+            return booked;
+        }
+        return booked.stream()
+                .map(leg -> lots.multiply(BigDecimal.valueOf(leg.size().millionths() / divisor)))
+                .map(size -> new Busted("", Quantity.of("a leg's quantity", size), 0))
+                .toList();
+    }
+
+    private static Busted figures(Execution leg) {
+        return new Busted(leg.instrument(), leg.exactSize(), leg.price());
+    }
+}

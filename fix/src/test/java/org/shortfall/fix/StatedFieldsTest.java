@@ -1,0 +1,153 @@
+package org.shortfall.fix;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.Rates;
+
+/** What a report states of its instrument, legs or currency is booked or compared, and is never passed over. */
+class StatedFieldsTest extends BookerFixture {
+    private static final String LEGS = "|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=2|637=20";
+
+    @BeforeAll
+    static void define() {
+        cluster.client
+                .submitAll(List.of(
+                        terms("GBP", Kind.FX, 2, "1", null, 0, "USD"),
+                        terms("VOD", Kind.STOCK, 70, "0.01", null, 0, "GBP"),
+                        terms("VOD-C70", Kind.CALL, 3, "10", "VOD", 70, "GBP"),
+                        terms("ACME-P40", Kind.PUT, 1, "100", "ACME", 40, "USD"),
+                        terms("ACME-P50", Kind.PUT, 3, "100", "ACME", 50, "USD"),
+                        terms("NOTE", Kind.BOND, 50, "0.01", null, 0, "USD")))
+                .join();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"687=0", "1418=0"})
+    void aLegsQuantityOfZeroGivesWayToItsRatio(String zero) {
+        declare("summaries");
+        book(spread("17=S" + LEGS.replace("637=", zero + "|637=")));
+        assertHolds("ACME 10", "BETA -20");
+    }
+
+    @Test
+    void aLegWithNoQuantityAtAllIsRejected() {
+        declare("summaries");
+        book(spread("17=S" + LEGS.replace("623=2", "623=0")));
+        assertFlagged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"461=DCFUFR", "461=DTFUFR", "461=DEXXXX", "167=PS", "461=EPNRFR"})
+    void anIssuersOtherSecuritiesAreNotItsStock(String kind) {
+        book(report("17=1|" + kind));
+        assertFlagged();
+    }
+
+    @Test
+    void aNoteThatSaysItIsExchangeTradedIsAStock() {
+        book(report("17=1|167=ETN|461=DEXXXX"));
+        assertHolds("ACME 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"200=203511|205=15", "200=203511", "200=20351115"})
+    void aBondOfAnotherMaturityFlags(String maturity) {
+        book(report("17=1|55=NOTE|167=CORP|200=204005"), report("17=2|55=NOTE|167=CORP|200=204005|205=18"));
+        assertHolds("NOTE 20");
+        book(report("17=3|55=NOTE|167=CORP|" + maturity));
+        assertFlagged("NOTE 30");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"32=3" + LEGS, "32=5", "32=10|555=2|600=ACME|624=1|623=1|637=51|600=BETA|624=2|623=2|637=20"})
+    void aBustOfPartOfASpreadUndoesNothing(String figures) {
+        declare("summaries");
+        book(spread("17=S" + LEGS));
+        book(spread("17=B|150=H|19=S|" + figures));
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"32=10" + LEGS, "32=10", "32=7" + LEGS, "32=7", "32=0"})
+    void aBustMayRepeatASpreadAsItWasOrAsItStands(String figures) {
+        declare("summaries");
+        book(spread("17=S" + LEGS), spread("17=C|150=G|19=S|32=7" + LEGS));
+        book(spread("17=B|150=H|19=S|" + figures));
+        assertHolds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"55=BETA|167=OPT|201=0|202=80|200=204005", "55=CL|167=FUT", "167=FUT", "15=EUR|31=77"})
+    void aBustWhoseFiguresCannotBeItsTradesUndoesNothing(String figures) {
+        book(report("17=1"));
+        book(report("17=B|150=H|19=1|" + figures));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aFutureMayBeBustedUnderItsProductsCode() {
+        book(report("17=1|55=ESH7"));
+        book(report("17=B|150=H|19=1|55=ES|167=FUT"));
+        assertHolds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"48=ACME-P50", "167=OPT|201=0|202=50|541=20400518"})
+    void aCorrectionWithNoSymbolMustDescribeItsTradesContract(String contract) {
+        book(report("17=1|55=ACME-P40|31=1"));
+        book(report("17=2|150=G|19=1|55=|31=1|32=20|167=OPT|201=0|202=40|" + at(0, "12:00:01")));
+        assertHolds("ACME-P40 20");
+        book(report("17=3|150=G|19=2|55=|31=3|32=30|" + contract + "|" + at(0, "12:00:02")));
+        assertFlagged("ACME-P40 20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GBP, 0.03", "GBp, 3"})
+    void anOptionOnAStockInPenceIsPricedInPence(String currency, String price) {
+        book(report("17=1|55=VOD-C70|15=" + currency + "|31=" + price));
+        assertHolds("VOD-C70 10");
+        assertEquity("0");
+    }
+
+    @Test
+    void aSpreadsCommissionIsInItsOwnCurrencyAndNotItsFirstLegs() {
+        declare("summaries");
+        book(spread("17=S|15=USD|12=500|555=2|600=VOD|624=1|623=1|556=GBp|637=70|600=BETA|624=2|623=1|637=20"));
+        assertHolds("VOD 10", "BETA -10");
+        assertEquity("-500");
+    }
+
+    private String spread(String fields) {
+        return report("55=PAIR|442=3|31=0|" + fields);
+    }
+
+    private static Instrument terms(
+            String name, Kind kind, long price, String multiplier, String underlying, long strike, String currency) {
+        LocalDate expiry = kind == Kind.FX || kind == Kind.STOCK ? null : LocalDate.of(2040, 5, 18);
+        return new Instrument(
+                        name,
+                        kind,
+                        price * ONE,
+                        1,
+                        underlying,
+                        strike * ONE,
+                        expiry,
+                        0,
+                        Rates.DEFAULT,
+                        Instrument.ALWAYS_LIQUID,
+                        currency,
+                        "main")
+                .withMultiplier(Multiplier.parse(multiplier));
+    }
+}
