@@ -61,7 +61,8 @@ record Bookmark(
                 landmark.trade(),
                 0,
                 0,
-                origin);
+                origin,
+                null);
     }
 
     /** The same, but not past this message. */

@@ -26,6 +26,20 @@ record Status(
         return state == State.ABANDONED || state == State.DROPPED || state == State.LOGGED_OUT;
     }
 
+    Status with(SessionBookmark.Tally tally) {
+        return new Status(
+                connection,
+                serial,
+                state,
+                bookmark.with(tally),
+                continues,
+                madeNs,
+                heardNs,
+                provedNs,
+                logonNumber,
+                logonSentNs);
+    }
+
     /** The next report, which differs only in the connections that it accounts for. */
     Status continuing(List<Long> connections) {
         return new Status(

@@ -161,6 +161,47 @@ class ProvedHoursTest {
         cluster.assertFlagged();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 10", "1, 10", "20, 0"})
+    void norIfItHasLackedOneOfTheOthersFills(int lacked, int quietSeconds) {
+        ModelVenue first = declare(SESSION, true, NONE);
+        ModelVenue second = declare(SECOND_COPY, true, NONE);
+        SimulatedNode node = logOn(first, "a1");
+        logOn(second, "c1");
+        for (int i = 0; i < 60; i++) {
+            ModelTrades.Report fill = new ModelTrades.Report(
+                    "8",
+                    "37=O%d|17=E%d|150=F|1=%s|54=1|32=1|31=50|55=ELM|60=%s|"
+                            .formatted(i, i, ACCOUNTS.getFirst(), ModelTrades.TIME.format(time.now())));
+            first.send(fill, false);
+            if (i >= lacked) {
+                second.send(fill, false);
+            }
+            time.pass(Duration.ofMillis(300));
+        }
+        time.pass(Duration.ofSeconds(quietSeconds));
+        node.kill();
+        time.pass(A_WHILE.multipliedBy(2));
+        assertThat(cluster.otherFlags(trades).stream()
+                        .anyMatch(flag -> flag.input().equals("gap V")))
+                .isEqualTo(lacked > 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A copy shows itself to be partial only by lacking a fill that the other brings",
+            withExceptions = AssertionError.class)
+    void norIfItFirstLacksOneAfterTheOtherHasFailed() {
+        ModelVenue first = declare(SESSION, true, NONE);
+        ModelVenue second = declare(SECOND_COPY, true, NONE);
+        SimulatedNode node = logOn(first, "a1");
+        logOn(second, "c1");
+        node.kill();
+        trade(first);
+        time.pass(A_WHILE);
+        cluster.assertFlagged();
+    }
+
     @Test
     void norAfterItsOwnLogout() {
         ModelVenue first = declare(SESSION, true, NONE);

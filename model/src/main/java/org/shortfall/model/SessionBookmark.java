@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     before this one; otherwise zero
  * @param firstSentNs when the report under that number was first sent, by the counterparty's clock, or zero if that is not known
  * @param origin null if the sequence has been unbroken since before version 7
+ * @param tally null unless the source has another copy
  */
 public record SessionBookmark(
         int firstMissing,
@@ -35,7 +36,28 @@ public record SessionBookmark(
         long firstSentNs,
 
         @Added(since = Version.V7, dispensable = true) @Nullable
-        Origin origin) {
+        Origin origin,
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        Tally tally) {
+    /**
+     * Counts a session's reports of trades since its node started. A report that one copy saves is among each whole copy's others.
+     *
+     * @param saved those of which it was the first to bring some part
+     * @param others all but the plain fills among those. Two copies may each save a part of any other report
+     */
+    public record Tally(long saved, long others) {
+        public static final Tally NONE = new Tally(0, 0);
+
+        public Tally plus(Tally more) {
+            return new Tally(saved + more.saved, others + more.others);
+        }
+
+        public Tally minus(Tally earlier) {
+            return new Tally(saved - earlier.saved, others - earlier.others);
+        }
+    }
+
     /**
      * Names an unbroken sequence. Every report that was made between two of its connections has come, or is among the missing.
      *
@@ -55,11 +77,28 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0, null);
+        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0, null, null);
     }
 
     public SessionBookmark {
         Limits.whole("the number of dropped runs", dropped.size() / 2, 0, MOST_DROPPED_RUNS);
         dropped = List.copyOf(dropped);
+    }
+
+    public SessionBookmark with(Tally counted) {
+        return new SessionBookmark(
+                firstMissing,
+                next,
+                landmark,
+                fingerprint,
+                dropped,
+                answersProbes,
+                resendsReports,
+                unprovenSkip,
+                trade,
+                skippedBefore,
+                firstSentNs,
+                origin,
+                counted);
     }
 }

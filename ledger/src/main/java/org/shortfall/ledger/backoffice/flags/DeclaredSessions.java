@@ -17,13 +17,14 @@ import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Smile;
 
 /** What the configuration states of each FIX session: when it is due, which sessions are its copies, and whose trades it carries. */
 public final class DeclaredSessions implements Section {
-    private record Entry(Declaration declared, Attendance attendance, Coverage coverage) {}
+    private record Entry(Declaration declared, Attendance attendance, Coverage coverage, CopyCounts counts) {}
 
     private final Gaps gaps;
     private final Names accountNames;
@@ -58,8 +59,8 @@ public final class DeclaredSessions implements Section {
         for (Declaration declared : declarations.sessions()) {
             Entry before = dropped.remove(declared.session());
             Entry entry = before == null
-                    ? new Entry(declared, new Attendance(declared, gaps), new Coverage())
-                    : new Entry(declared, before.attendance, before.coverage);
+                    ? new Entry(declared, new Attendance(declared, gaps), new Coverage(), new CopyCounts())
+                    : new Entry(declared, before.attendance, before.coverage, before.counts);
             entry.attendance.redeclare(declared);
             entries.put(declared.session(), entry);
         }
@@ -119,12 +120,16 @@ public final class DeclaredSessions implements Section {
     private void judge(Entry entry, @Nullable Session session, long nowNs) {
         List<ProvedSpan> spans = new ArrayList<>();
         for (List<Entry> copy : otherCopies.getOrDefault(entry.declared.session(), List.of())) {
-            spans.add(copy.stream()
+            ProvedSpan span = copy.stream()
                     .map(each -> each.coverage.span())
                     .reduce(ProvedSpan::overlap)
-                    .orElseThrow());
+                    .orElseThrow();
+            if (needsProof() && isPartial(copy, span, entry, nowNs)) {
+                continue;
+            }
+            spans.add(span);
             if (session != null) {
-                standIn(copy, spans.getLast(), session, entry, nowNs);
+                standIn(copy, span, session, entry, nowNs);
             }
         }
         if (needsProof()) {
@@ -150,6 +155,20 @@ public final class DeclaredSessions implements Section {
         if (copy.stream().allMatch(each -> each.coverage.isLoggedOut())
                 && (!needsProof() || entry.attendance.isClosedSince(coverage.coveredUntilNs(), nowNs))) {
             session.closeCovered(nowNs, coverage);
+        }
+    }
+
+    private static boolean isPartial(List<Entry> copy, ProvedSpan span, Entry entry, long nowNs) {
+        List<CopyCounts> counts = copy.stream().map(Entry::counts).toList();
+        return entry.counts.compare(
+                nowNs, entry.coverage.span(), copy.getFirst().declared.copy(), counts, span);
+    }
+
+    /** Follows each report that is saved. */
+    void count(SessionProgress report) {
+        Entry entry = entries.get(report.session());
+        if (entry != null && needsProof()) {
+            entry.counts.take(report);
         }
     }
 
@@ -195,6 +214,7 @@ public final class DeclaredSessions implements Section {
             for (Entry entry : needsProof() ? entries.values() : List.<Entry>of()) {
                 entry.attendance.writeProofTo(out);
                 entry.coverage.writeProofTo(out);
+                entry.counts.writeTo(out);
             }
             items.add(out.toArray());
         }
@@ -212,6 +232,7 @@ public final class DeclaredSessions implements Section {
         for (Entry entry : in.remaining() > 0 ? entries.values() : List.<Entry>of()) {
             entry.attendance.restoreProof(in);
             entry.coverage.restoreProof(in);
+            entry.counts.restore(in);
         }
         onRestored.run();
     }
