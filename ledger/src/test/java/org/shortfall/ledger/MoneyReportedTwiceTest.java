@@ -54,7 +54,7 @@ class MoneyReportedTwiceTest {
         Random random = new Random(seed);
         open(1, 0, 100);
         for (long hour = 30; hour < 400; hour += 50) {
-            long amount = 1 + random.nextInt(2);
+            long amount = 1L + random.nextInt(2);
             long payHour = 25 + 50L * random.nextInt(9);
             assertThat(desk.send(dividend(amount).payableAt(payHour * HOUR))).isEqualTo(SAVED);
             assertThat(reconcile(hour, payHour <= hour ? 100 * amount : 0))

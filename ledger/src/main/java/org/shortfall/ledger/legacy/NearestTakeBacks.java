@@ -8,7 +8,7 @@ import org.shortfall.model.Dividend;
 public final class NearestTakeBacks {
     private NearestTakeBacks() {}
 
-    /** @param others the instrument's rows that have gone ex */
+    /** The others are the instrument's rows that have gone ex. */
     public static long payTimeOf(Dividend row, List<Dividend> others) {
         return others.stream()
                 .filter(other -> other.amount() > 0 && other.exTimeNs() == row.exTimeNs())

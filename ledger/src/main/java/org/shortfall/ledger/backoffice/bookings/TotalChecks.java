@@ -74,8 +74,8 @@ final class TotalChecks {
         if (charges.isEmpty() || !(kept.get(total) instanceof Kept.Root root)) {
             return;
         }
-        SortedMap<String, BigDecimal> sums =
-                passedOver.of(total) instanceof PassedOver known ? known.sums : new TreeMap<>();
+        PassedOver known = passedOver.of(total);
+        SortedMap<String, BigDecimal> sums = known == null ? new TreeMap<>() : known.sums;
         charges.forEach(charge -> sums.merge(charge.sort(), charge.amount(), BigDecimal::add));
         passedOver.put(total, new PassedOver(sums));
         boolean isLater = fill.timeNs() > root.original().timeNs();

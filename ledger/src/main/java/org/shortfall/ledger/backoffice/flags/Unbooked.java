@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.flags;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
@@ -90,11 +91,11 @@ public final class Unbooked {
         return !earlier.isEmpty()
                 && earlier.stream()
                         .allMatch(doubt ->
-                                figuresOf(doubt) instanceof ReportedFigures other && other.contradict(figures));
+                                figuresOf(doubt).filter(figures::contradict).isPresent());
     }
 
-    private static @Nullable ReportedFigures figuresOf(AccountDoubts.Open doubt) {
-        return doubt.awaited() instanceof Awaited awaited ? awaited.figures() : null;
+    private static Optional<ReportedFigures> figuresOf(AccountDoubts.Open doubt) {
+        return Optional.ofNullable(doubt.awaited()).map(Awaited::figures);
     }
 
     /** @param byContract false for a file's row, by which an operator books a report that named its contract wrongly */
@@ -186,9 +187,8 @@ public final class Unbooked {
     /** A rejected report of another trade can no longer be booked under this identity, so only a dismissal ends its doubt. */
     private void setOthersApart(Execution booked, boolean byContract) {
         for (AccountDoubts.Open doubt : doubts.awaiting(booked.id())) {
-            if (isOf(doubt, booked.account())
-                    && figuresOf(doubt) instanceof ReportedFigures figures
-                    && isAnother(figures, booked, byContract)) {
+            ReportedFigures figures = figuresOf(doubt).orElse(null);
+            if (isOf(doubt, booked.account()) && figures != null && isAnother(figures, booked, byContract)) {
                 close(doubt);
                 state.doubts.raise(doubt.account(), besideAnother(doubt.stored(), figures));
             }
