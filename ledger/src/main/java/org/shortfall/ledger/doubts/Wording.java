@@ -32,7 +32,7 @@ public enum Wording {
     SEE_ORDER("%s: see order %s"),
     TOTALS("the orders' totals of source %s (%s)"),
     TOTAL_WITH_NO_FILLS(
-            "no charged fill has the OrderID of a total, so other fills may have had its charges: check order %s with the venue, send any difference as cash, and dismiss this"),
+            "no charged fill has the OrderID of a total, so other fills may have had its charges: check them with the venue, send any difference as cash, and dismiss this"),
     CHARGED_PAST_TOTAL(
             "those of execution %s were not taken, and the order's total may lack them: send any difference as cash, and dismiss this"),
     TOTAL_OF_ANOTHER_ORDER(
