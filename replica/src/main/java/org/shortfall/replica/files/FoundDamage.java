@@ -16,6 +16,7 @@ public final class FoundDamage {
     private final AtomicLong count = new AtomicLong();
     private volatile String lastFound = "";
     private volatile boolean needsRepair;
+    private boolean hasWaited;
     private boolean isRepairing;
 
     /** {@code log} is called on the reader's thread. */
@@ -49,10 +50,10 @@ public final class FoundDamage {
     /** Call often, on the sequencer's thread. Says once that the replica should start again, which cuts its journal and fetches the rest. */
     public boolean isRepairDue(long wallNs, BooleanSupplier mayRestart) {
         // One question can reach all three nodes at once, so they take turns, with a second between them.
-        boolean isDue = needsRepair
-                && !isRepairing
-                && TimeUnit.NANOSECONDS.toSeconds(wallNs) % (2 * Settings.VOTERS) == 2L * self
-                && mayRestart.getAsBoolean();
+        long secondsAfterTurn = Math.floorMod(TimeUnit.NANOSECONDS.toSeconds(wallNs) - 2L * self, 2L * Settings.VOTERS);
+        // A turn counts only if the damage was known a second before it, so that the caller gets its answer first.
+        hasWaited |= needsRepair && secondsAfterTurn == 2L * Settings.VOTERS - 2;
+        boolean isDue = hasWaited && !isRepairing && secondsAfterTurn == 0 && mayRestart.getAsBoolean();
         isRepairing |= isDue;
         return isDue;
     }

@@ -8,6 +8,7 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Restoration;
@@ -74,6 +75,17 @@ public final class Recoveries implements Section {
     /** Whether inputs that were lost may still be missing. */
     public boolean isOpen() {
         return open;
+    }
+
+    /** For an operator's word that names its input by a position. While the lost inputs are being sent again, it may mean either history's. */
+    public void requireUnambiguous(long position) {
+        if (open
+                && position > all.getLast().lastKept()
+                && state.versions.has(RuleChange.NO_POSITIONS_DURING_A_RECOVERY)) {
+            throw new InvalidInputException(
+                    "a recovery gave position " + position
+                            + " out again, so it may now be another input's. Dismiss the gap 'recovery' first, and then take the position from the list of doubts");
+        }
     }
 
     /** Says whether that ended anything. */
