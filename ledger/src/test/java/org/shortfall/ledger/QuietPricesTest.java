@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
@@ -43,6 +44,20 @@ class QuietPricesTest {
             default -> market.define("X feed=manual");
         }
         assertThat(causes()).doesNotContain(Reason.Cause.QUIET_PRICE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a symbol that its vendor has dropped passes for a quiet one until its max_quiet is over",
+            withExceptions = AssertionError.class)
+    void aStockThatTickedEveryHourIsDoubtedAfterAWeekWithNoTick() {
+        for (int hour = 0; hour < 24; hour++) {
+            market.waitHours(1);
+            name(0);
+        }
+        market.waitHours(7 * 24);
+
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
     }
 
     @Test

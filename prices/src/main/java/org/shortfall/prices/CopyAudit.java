@@ -3,6 +3,7 @@ package org.shortfall.prices;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.FeedLosses.Sample;
 import org.shortfall.prices.PeerMessage.Copies;
 import org.shortfall.protocol.Marks;
@@ -31,6 +32,9 @@ final class CopyAudit {
     private long wholeFeeds;
     private long lossyFeeds;
     private long reportedAtNs;
+
+    /** By feed, when a peer last called its copy whole. */
+    private final long[] comparedAtNs = new long[Limits.MAX_FEEDS];
 
     CopyAudit(DeskState desk, FeedIntake intake, long nowNs) {
         this.desk = desk;
@@ -63,6 +67,9 @@ final class CopyAudit {
         for (Map.Entry<String, Integer> feed : desk.catalogue.feeds().entrySet()) {
             LocalFeed copy = intake.feeds().get(feed.getKey());
             if (copy != null) {
+                if (copy.isDistrusted && nowNs - comparedAtNs[feed.getValue()] > Timing.FRESH_NS) {
+                    copy.losses.wasUncompared(nowNs);
+                }
                 copy.losses.review(
                         copy.watermarkNs() - ALLOWANCE_NS, sample -> isLacking(feed.getKey(), sample), nowNs);
                 lossyFeeds |= copy.losses.isLossy() ? 1L << feed.getValue() : 0;
@@ -81,13 +88,20 @@ final class CopyAudit {
     }
 
     /** A peer whose copy has died since keeps its last verdict, because this site's copy is no better for that. */
-    void heard(int peer, Copies copies) {
+    void heard(int peer, Copies copies, long nowNs) {
+        for (long rest = copies.whole(); rest != 0; rest &= rest - 1) {
+            comparedAtNs[Long.numberOfTrailingZeros(rest)] = nowNs;
+        }
         wholeElsewhere[peer] = (wholeElsewhere[peer] | copies.whole()) & ~copies.lossy();
         updateTrust();
         // A site with no lossy copy speaks only when asked, so an ordinary day sends nothing.
         if (copies.lossy() != 0 && lossyFeeds == 0) {
             report(peer);
         }
+    }
+
+    long lossyFeeds() {
+        return lossyFeeds;
     }
 
     private void report(int peer) {

@@ -33,10 +33,21 @@ final class FeedLosses {
     private int nextSlot;
     private int lostCount;
     private boolean isLossy;
+    private boolean hasBegunAgain;
     private long lossyAtNs;
 
     boolean isLossy() {
         return isLossy;
+    }
+
+    /** With no whole copy to bring the ticks that this one loses, a time without losses proves nothing. */
+    void wasUncompared(long nowNs) {
+        lossyAtNs = hasBegunAgain ? lossyAtNs : nowNs - 1;
+    }
+
+    /** The copy's sender has restarted, which is how an operator says that its line is mended. */
+    void beginAgain() {
+        hasBegunAgain = true;
     }
 
     void add(Sample sample) {
@@ -67,6 +78,7 @@ final class FeedLosses {
         nextSlot = (nextSlot + 1) % WINDOW;
         if (isLost && lostCount >= LOSSY_FROM) {
             isLossy = true;
+            hasBegunAgain = false;
             lossyAtNs = nowNs;
         }
         // Later, occasional losses must not take the place of those that made the copy lossy.

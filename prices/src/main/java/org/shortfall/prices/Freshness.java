@@ -66,6 +66,8 @@ public final class Freshness {
     private final AtomicReferenceArray<AsOf> recent = new AtomicReferenceArray<>(EPOCHS_KEPT);
     private volatile AsOf latest = new AsOf(-1, 0, 0, List.of(), MissingTicks.none(0));
 
+    private volatile long distrustedFeeds;
+
     // What the ledger has applied. It is set before any answer can reflect it, so the desk may not have heard yet.
     private volatile long manualFeed;
     private volatile long namedFeeds;
@@ -105,7 +107,7 @@ public final class Freshness {
             return 0;
         }
         AsOf asOf = asOf(epoch);
-        if (asOf == null) {
+        if (asOf == null || (feeds & distrustedFeeds) != 0) {
             return Answer.UNKNOWN_AGE;
         }
         // A watermark from before a definition holds until the new instrument is
@@ -145,6 +147,11 @@ public final class Freshness {
         return next.timeNs < time.bounds().earlyNs(nowNs) - Timing.FRESH_NS
                 && nowNs - next.sinceNs > Timing.FRESH_NS
                 && (latest.epoch < 0 || nowNs - latest.appliedAtNs > Timing.FRESH_NS);
+    }
+
+    /** Makes this node's answers on these feeds stale, for doubts that the peers of an older release can't be told of. */
+    void distrust(long feeds) {
+        distrustedFeeds = feeds;
     }
 
     synchronized void epochNeededAt(long timeNs) {

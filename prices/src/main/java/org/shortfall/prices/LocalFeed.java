@@ -95,6 +95,9 @@ final class LocalFeed {
         if (message.part() == 0) {
             followsBreak = message.image() && !isContinuedBy(message);
             followsImage = inImage;
+            if (message.sequence() <= sequence) {
+                losses.beginAgain();
+            }
         }
         inStep = true;
         advancedAtNs = nowNs;

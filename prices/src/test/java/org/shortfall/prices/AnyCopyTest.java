@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -72,6 +74,14 @@ class AnyCopyTest {
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy that is 250 ms late wins a tie with a returning copy's image that has yet to be journaled",
+            withExceptions = AssertionError.class)
+    void soItIsWhenAnImageCrossesALateCopysTick() {
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(436);
     }
 
     private void open(long seed) {

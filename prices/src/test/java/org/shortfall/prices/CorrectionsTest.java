@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -97,10 +98,22 @@ class CorrectionsTest {
         shard.isUpgrading = true;
         tickAt(90, A, C);
         restart(C, tick(80, 0));
+        assertThat(shard.site(C).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
 
         shard.isUpgrading = false;
         shard.time.runMs(200);
         assertInDoubtUntilTheNextTick(90);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "peers that may run 0.5.0 can't be told of the doubt",
+            withExceptions = AssertionError.class)
+    void meanwhileItIsStaleAtTheOtherSitesToo() {
+        shard.isUpgrading = true;
+        tickAt(90, A, C);
+        restart(C, tick(80, 0));
+        assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
     }
 
     /** The site B has the only copy that saw the correction, and is gone before C's image comes. */

@@ -167,6 +167,33 @@ class FaultyFeedsTest {
     }
 
     @Test
+    void twoLossyCopiesAreNotTrustedAgainUntilTheWholeOneIsBack() {
+        feed.at(A).losesOddInstruments = true;
+        feed.at(B).losesOddInstruments = true;
+        shard.time.runMs(1_000);
+        feed.at(A).losesOddInstruments = false;
+        feed.at(B).losesOddInstruments = false;
+        feed.at(C).dead = true;
+        shard.time.runMs(5_000);
+        assertThat(shard.site(A).ageMs(0)).isGreaterThan(Limits.FRESH_MS);
+
+        feed.at(C).dead = false;
+        shard.time.runMs(3_500);
+        feed.at(C).dead = true;
+        shard.time.runMs(500);
+        assertThat(shard.site(A).ageMs(0)).isLessThan(60);
+    }
+
+    @Test
+    void duringAnUpgradeASiteWhoseCopyLosesTicksIsStale() {
+        shard.isUpgrading = true;
+        feed.at(A).losesOddInstruments = true;
+        shard.time.runMs(1_000);
+        assertThat(shard.site(A).ageMs(0)).isGreaterThan(Limits.FRESH_MS);
+        assertThat(shard.site(B).ageMs(0)).isLessThan(Limits.FRESH_MS);
+    }
+
+    @Test
     void aFeedThatDiesEverywhereIsStaleOnlyForItsOwnAccounts() {
         FakeFeed other = new FakeFeed(shard, 1);
         feed.lines.forEach(line -> line.dead = true);

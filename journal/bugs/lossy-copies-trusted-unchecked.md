@@ -1,0 +1,8 @@
+# Two lossy copies were trusted again with nothing to compare them with
+
+- **Found by:** The author of the check on copies (a model), by reading.
+- **How it showed:** While the only whole copy of a feed was dark, two that lost ticks were trusted again after 3 s.
+- **Cause:** Losses show only against ticks that another site brings, so a dark peer looked like an end of them.
+- **Fix:** The 3 s count only while a peer calls its copy whole, or once the copy's sender has restarted its numbering.
+- **Test:** `FaultyFeedsTest.twoLossyCopiesAreNotTrustedAgainUntilTheWholeOneIsBack`.
+- **Cost:** Copies that have mended meanwhile leave their feed stale until one of those happens.
