@@ -48,6 +48,7 @@ import org.shortfall.model.naming.Symbols;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.rows.ScheduleRows;
+import org.shortfall.model.span.SpanReading;
 import org.shortfall.protocol.service.Catalogue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -133,6 +134,12 @@ final class LoadCommand extends Subcommand {
                     "The last day on which a SPAN file is not overdue, such as 2027-01-19. Default: the weekday after its business date.")
     private @Nullable LocalDate validThrough;
 
+    @Option(
+            names = "--rate-class",
+            paramLabel = "N",
+            description = "The rate class of a SPAN file to charge. Default: its maintenance class, if that is clear.")
+    private int rateClass = SpanReading.MAINTENANCE;
+
     private RowKind kind = RowKind.INSTRUMENTS;
     private List<Instrument> defined = List.of();
 
@@ -161,12 +168,13 @@ final class LoadCommand extends Subcommand {
     protected void run() throws IOException {
         if (kindName.equals(SpanLoad.KIND)) {
             if (asOf != null || complete || statedAt != null || goodUntil.isGiven()) {
-                throw new InvalidInputException("a SPAN file states its own time, and takes only --valid-through");
+                throw new InvalidInputException(
+                        "a SPAN file states its own time, and takes only --valid-through and --rate-class");
             }
-            new SpanLoad(path, validThrough).run(client, out());
+            new SpanLoad(path, validThrough, rateClass).run(client, out());
             return;
-        } else if (validThrough != null) {
-            throw new InvalidInputException("--valid-through is only for a SPAN file");
+        } else if (validThrough != null || rateClass != SpanReading.MAINTENANCE) {
+            throw new InvalidInputException("--valid-through and --rate-class are only for a SPAN file");
         }
         if (kindName.equals(ScheduleRows.LAYOUT.toString())) {
             loadSchedules();

@@ -16,13 +16,13 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.span.SpanFile;
 
 /** {@code load span}. The whole file is read and checked before any of it is sent. */
-record SpanLoad(Path path, @Nullable LocalDate validThrough) {
+record SpanLoad(Path path, @Nullable LocalDate validThrough, int rateClass) {
     static final String KIND = "span";
 
     void run(ClientOption client, PrintWriter out) throws IOException {
         try (InputStream in = Files.newInputStream(CsvOptions.rereadable(path));
                 ShortfallClient cluster = client.connect()) {
-            SpanFile read = SpanReader.read(in);
+            SpanFile read = SpanReader.read(in, rateClass);
             SpanFile file = validThrough == null ? read : read.validThrough(validThrough);
             Ack ack = cluster.loadSpan(file).join();
             if (ack.outcome() == Outcome.REFUSED) {

@@ -46,6 +46,7 @@ import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.rows.ScheduleRows;
 import org.shortfall.model.span.SpanFile;
+import org.shortfall.model.span.SpanReading;
 import org.shortfall.protocol.FeedOutcome;
 
 /**
@@ -65,6 +66,7 @@ record InputEndpoints(
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
     private static final String VALID_THROUGH = "valid_through";
+    private static final String RATE_CLASS = "rate_class";
 
     List<HttpRoute> routes() {
         return List.of(
@@ -100,7 +102,7 @@ record InputEndpoints(
                         HttpMethod.POST,
                         HttpRoute.split("/v1/span"),
                         Role.ADMIN,
-                        Set.of("after", VALID_THROUGH),
+                        Set.of("after", VALID_THROUGH, RATE_CLASS),
                         false,
                         this::span),
                 HttpRoute.post(
@@ -265,9 +267,16 @@ record InputEndpoints(
 
     /** A small archive can unpack to millions of contracts, so what the reader keeps counts against the room for bodies. */
     private CompletableFuture<HttpReply> span(HttpCall call) {
+        String rateClass = call.parameter(RATE_CLASS);
+        if (rateClass != null && !rateClass.matches("[0-9]{1,9}")) {
+            throw new InvalidInputException(RATE_CLASS + " is not a whole number");
+        }
         SpanFile file;
         try {
-            file = SpanReader.read(new ByteArrayInputStream(call.takeBody()), call.room::take);
+            file = SpanReader.read(
+                    new ByteArrayInputStream(call.takeBody()),
+                    rateClass == null ? SpanReading.MAINTENANCE : Integer.parseInt(rateClass),
+                    call.room::take);
             String date = call.parameter(VALID_THROUGH);
             file = date == null ? file : file.validThrough(LocalDate.parse(date));
         } catch (DateTimeParseException _) {

@@ -27,6 +27,7 @@ import org.shortfall.margin.span.SpanPortfolio;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.span.SpanReading;
 
 /** OIL's futures scan at 900 and GAS's at 300. A calendar spread costs 100, and one OIL offsets half the risk of two GAS. */
 class SpanFileTest {
@@ -163,11 +164,123 @@ class SpanFileTest {
                 .hasMessageContaining("cut short");
     }
 
+    private static String onFuture(int id) {
+        return FILE.replace("<pe>202709</pe><ra>", "<cId>9</cId><pe>202709</pe><ra>")
+                .replace("<series>", "<series><undC><exch>X</exch><pfId>1</pfId><cId>%d</cId></undC>".formatted(id));
+    }
+
+    /** The scan risk is 2 x 280 + 900 either way. */
+    @ParameterizedTest
+    @CsvSource({"'2 call,-1 sep', 1460", "'2 call,-1 jun', 1560"})
+    void anOptionIsSpreadInTheMonthOfItsFuture(String positions, BigDecimal requirement) throws IOException {
+        assertThat(margin(onFuture(9), positions).total()).isEqualByComparingTo(requirement);
+    }
+
+    @Test
+    void anOptionWhoseFutureIsNotInTheFileFlagsOnlyItsOwnHolders() throws IOException {
+        assertThat(margin(onFuture(8), "1 call").doubts())
+                .singleElement()
+                .asString()
+                .contains("one future");
+        assertThat(margin(onFuture(8), "1 jun").doubts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "capAnov, 1, 1",
+        "capAnov, 0, 0",
+        "useLovPct, 0.5, 1",
+        "useLovPct, 1.000, 0",
+        "oopDeltaMeth, PHYSICAL, 1",
+        "oopDeltaMeth, PERIOD, 0"
+    })
+    void aMethodOfTheWholeClearingHouseIsReportedToo(String name, String value, int doubts) throws IOException {
+        String file = FILE.replace("oofPf", "oopPf").replace("</ec>", "</ec><%s>%s</%1$s>".formatted(name, value));
+
+        assertThat(margin(file, "1 call").doubts()).hasSize(doubts).allMatch(doubt -> doubt.startsWith(name));
+    }
+
+    /** Each letter defines a class, for maintenance or initial margin. The factor is from class 1. */
+    private static String withClasses(String classes, int derived, String factor) {
+        String definitions = IntStream.range(0, classes.length())
+                .mapToObj(
+                        i -> "<pbRateDef><r>%d</r><isM>%b</isM></pbRateDef>".formatted(i + 1, classes.charAt(i) == 'M'))
+                .collect(Collectors.joining());
+        return FILE.replace("</ec>", "</ec>" + definitions)
+                .replace(
+                        "</currency>",
+                        "</currency><adjRate><r>%d</r><baseR>1</baseR><val>%s</val></adjRate>"
+                                .formatted(derived, factor));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MI, 2, 1.1, 0, 1",
+        "MI, 2, 1.1, 2, 1.1",
+        "IM, 2, 0.75, 0, 0.75",
+        "MM, 2, 1.00, 0, 1",
+        "IM, 1, 0.75, 2, 0.75",
+        "IM, 1, 0.75, 1, 1"
+    })
+    void everyPartOfAChargeIsForTheMaintenanceClassOrTheOneNamed(
+            String classes, int derived, String factor, int named, BigDecimal applied) throws IOException {
+        for (String positions : List.of("2 mar,-1 jun", "-2 farCall,-1 farPut", "-2 call,2 gas")) {
+            Charged result = margin(withClasses(classes, derived, factor), named, positions);
+
+            assertThat(result.doubts()).isEmpty();
+            assertThat(result.total())
+                    .isEqualByComparingTo(margin(FILE, positions).total().multiply(applied));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "IM, 1, 0, --rate-class",
+        "MM, 2, 0, --rate-class",
+        "'', 2, 0, --rate-class",
+        "MI, 2, 3, no rate class 3"
+    })
+    void aFileWhoseRateClassIsUnclearIsRefused(String classes, int derived, int named, String cause) {
+        assertThatThrownBy(() -> margin(withClasses(classes, derived, "0.75"), named, "1 jun"))
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "<a>900<, <a>9.0E+02<",
+        "<val>100<, <val>1e2<",
+        "<a>0<, <a>1.5E-25<",
+        "<interSpreads>, <interSpreads><dSpread><spread/><chargeMeth/></dSpread>"
+    })
+    void whatTheSchemaAllowsIsRead(String from, String to) throws IOException {
+        assertThat(margin(FILE.replace(from, to), "3 jun,-2 sep").total()).isEqualByComparingTo("1100");
+    }
+
+    @Test
+    void aFileMayBeZippedWithItsFolder() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+            zip.putNextEntry(new ZipEntry("today/"));
+            zip.putNextEntry(new ZipEntry("today/house.spn"));
+            zip.write(FILE.getBytes(UTF_8));
+            zip.putNextEntry(new ZipEntry("__MACOSX/today/._house.spn"));
+        }
+
+        assertThat(SpanReader.read(new ByteArrayInputStream(bytes.toByteArray()))
+                        .contracts())
+                .isEqualTo(7);
+    }
+
     private record Charged(BigDecimal total, List<String> doubts) {}
 
     private static Charged margin(String file, String positions) throws IOException {
-        ClearingHouse house = new ClearingHouse(
-                SpanReader.read(new ByteArrayInputStream(file.getBytes(UTF_8))).parts());
+        return margin(file, SpanReading.MAINTENANCE, positions);
+    }
+
+    private static Charged margin(String file, int rateClass, String positions) throws IOException {
+        ClearingHouse house =
+                new ClearingHouse(SpanReader.read(new ByteArrayInputStream(file.getBytes(UTF_8)), rateClass)
+                        .parts());
         SpanPortfolio held = new SpanPortfolio();
         List<String> doubts = new ArrayList<>();
         int instrument = 0;
@@ -177,7 +290,7 @@ class SpanFileTest {
             SpanContract contract =
                     house.find(named.series, named.kind, named.strike).getFirst();
             held.set(instrument++, contract, Terms.USD, new BigDecimal(words[0]));
-            doubts.addAll(contract.commodity().unimplemented());
+            doubts.addAll(contract.unimplemented());
         }
         held.margin().reasons().forEach(reason -> doubts.add(reason.detail()));
         return new Charged(

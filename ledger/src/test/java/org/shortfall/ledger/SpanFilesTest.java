@@ -16,15 +16,23 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SpanPart;
+import org.shortfall.model.Version;
+import org.shortfall.model.VersionedInputs;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.span.SpanCommodity;
 import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
+import org.shortfall.model.span.SpanReading.Basis;
 import org.shortfall.model.span.SpanSeries;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
@@ -48,6 +56,11 @@ class SpanFilesTest {
 
     /** A file of two parts, with the future X:F:197006 and a call at 45 in the same series. */
     static List<SpanPart> file(int day, long scanRisk, String currency, String... unimplemented) {
+        return file(day, scanRisk, Basis.UNSTATED, 0, currency, unimplemented);
+    }
+
+    private static List<SpanPart> file(
+            int day, long scanRisk, Basis basis, int rateClass, String currency, String... unimplemented) {
         LocalDate date = LocalDate.ofEpochDay(day);
         SpanHeader header = new SpanHeader(
                 "HOUSE",
@@ -70,8 +83,9 @@ class SpanFilesTest {
                         2,
                         List.of(commodity),
                         List.of(),
-                        List.of(new SpanSeries("X:F:197006", "CC", cells))),
-                new SpanPart(header, 1, 2, List.of(), List.of(), List.of()));
+                        List.of(new SpanSeries("X:F:197006", "CC", cells)),
+                        new SpanReading(rateClass, List.of(basis))),
+                new SpanPart(header, 1, 2, List.of(), List.of(), List.of(), new SpanReading(rateClass, List.of())));
     }
 
     private void load(List<SpanPart> file) {
@@ -188,5 +202,149 @@ class SpanFilesTest {
         desk.rig.ledger.propagation().toSend(0).forEach(other.rig::apply);
 
         assertThat(other.rig.margin("A").requirement()).isEqualByComparingTo("1800");
+    }
+
+    private static List<SpanPart> fileOfSize(int day, long size, long price) {
+        return file(day, 900, new Basis(size * ONE, price * ONE, null, List.of()), 0, "USD");
+    }
+
+    /** The future's price is 50, and its own contract margin 100. */
+    @ParameterizedTest
+    @CsvSource({
+        "65, 1, 52, 58500",
+        "65, 1, 0, 58500",
+        "5, 50, 48, 90",
+        "50, 50, 0, 900",
+        "5000, 50, 5100, 900",
+        "5000, 50, 0, 100",
+        "2500, 50, 5100, 100"
+    })
+    void anArrayIsScaledToTheInstrumentsSizeIfThePricesShowTheUnit(
+            int multiplier, long size, long price, int expected) {
+        desk.fill("A", "F", -2, "50", FRIDAY_S);
+        desk.send(terms("G kind=future price=50 contract_margin=100 span_series=X:F:197006 multiplier=" + multiplier));
+        desk.fill("A", "G", 1, "50", FRIDAY_S);
+        load(fileOfSize(1, size, price));
+        restart(desk);
+
+        assertThat(requirement()).isEqualByComparingTo(BigDecimal.valueOf(expected));
+        assertThat(doubts(desk, "A")).isEqualTo(expected == 100 ? List.of(SPAN_MISSING) : List.of());
+    }
+
+    private void buyCall(String name, String columns, long timeS) {
+        desk.fill("A", "F", -2, "50", timeS);
+        desk.send(terms(name + " kind=call underlying=X expiry=1970-06-01 span_series=X:F:197006 " + columns));
+        desk.fill("A", name, 1, Decimals.format(desk.listing(name).mark()), timeS);
+    }
+
+    @Test
+    void longOptionsAloneAreChargedAtMostTheirValue() {
+        desk.send(terms("X kind=stock price=45"));
+        buyCall("C", "strike=45 price=12", FRIDAY_S);
+        load(file(1, 900, "USD"));
+        assertThat(requirement()).isEqualByComparingTo("900");
+
+        desk.tick("C", "7", FRIDAY_S + 1);
+        assertThat(requirement()).isEqualByComparingTo("700");
+
+        desk.fill("A", "F", 1, "50", FRIDAY_S + 1);
+        assertThat(requirement()).isEqualByComparingTo("1800");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"split, true", "type=special, true", "'', true", "type=regular, false"})
+    void aStrikeThatIsListedAfterAnActionAwaitsTheNextFile(String action, boolean isFlagged) {
+        desk.send(terms("X kind=stock price=" + (action.equals("split") ? 100 : 51)));
+        load(file(0, 900, "USD"));
+        desk.send(
+                action.equals("split")
+                        ? ContractDesk.split(1, 2, 1, FRIDAY_S + 10, FRIDAY_S)
+                        : Rows.of(
+                                RowKind.DIVIDENDS,
+                                "source=actions sequence=1 instrument=X amount=1 ex_time=%d %s"
+                                        .formatted(FRIDAY_S + 10, action)
+                                        .strip()));
+        desk.clock(FRIDAY_S + 20);
+        desk.tick("X", "50", FRIDAY_S + 20);
+        buyCall("C", "strike=45 price=12", FRIDAY_S + 20);
+        restart(desk);
+        assertThat(doubts(desk, "A").contains(SPAN_OVERDUE)).isEqualTo(isFlagged);
+
+        load(file(4, 800, "USD"));
+        assertThat(doubts(desk, "A")).doesNotContain(SPAN_OVERDUE);
+        assertThat(requirement()).isEqualByComparingTo("800");
+    }
+
+    /** The call then delivers 150 shares. If its strike changes to 45, that is its multiplier too. */
+    private void adjust(int strike) {
+        desk.send(terms("X kind=stock price=45"));
+        buyCall("C", "price=15 strike=" + strike, FRIDAY_S);
+
+        desk.send(ContractDesk.split(1, 3, 2, FRIDAY_S + 10, FRIDAY_S));
+        desk.clock(FRIDAY_S + 20);
+        assertThat(desk.send(new OptionAdjustment(
+                        "C",
+                        null,
+                        45 * ONE,
+                        Multiplier.of(strike == 45 ? 100 : 150),
+                        Multiplier.of(150),
+                        (FRIDAY_S + 10) * Desk.SECOND,
+                        (FRIDAY_S + 20) * Desk.SECOND)))
+                .isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void anAdjustedOptionIsChargedForItsOwnSize() {
+        adjust(68);
+        load(fileOfSize(4, 100, 0));
+
+        assertThat(requirement()).isEqualByComparingTo("1350");
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"68, 0", "45, 100"})
+    void anAdjustedOptionThatMayHaveLeftItsSeriesIsFlaggedUntilThatIsStatedAnew(int strike, long size) {
+        adjust(strike);
+        load(fileOfSize(4, size, 0));
+        desk.send(terms("C span_series=X:F:197006"));
+        restart(desk);
+        assertThat(doubts(desk, "A")).containsExactly(SPAN_MISSING);
+
+        desk.send(terms("C span_series=none"));
+        desk.send(terms("C span_series=X:F:197006"));
+        restart(desk);
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(requirement()).isEqualByComparingTo("900");
+    }
+
+    @Test
+    void theFileInForceCanBeLoadedForAnotherRateClass() {
+        load(file(1, 900, "USD"));
+        load(file(1, 600, Basis.UNSTATED, 2, "USD"));
+
+        assertThat(requirement()).isEqualByComparingTo("1200");
+    }
+
+    @Test
+    void aFileThatVersion6StoredIsFlaggedUntilItIsLoadedAgain() {
+        Desk old = new Desk(
+                Version.V6,
+                terms("F kind=future price=50 multiplier=65 contract_margin=100 span_series=X:F:197006"),
+                account("A", 0));
+        old.clock(FRIDAY_S);
+        old.fill("A", "F", 1, "50", FRIDAY_S);
+        fileOfSize(1, 1, 50).forEach(part -> old.send(VersionedInputs.asIn(Version.V6, part)));
+        assertThat(doubts(old, "A")).isEmpty();
+        restart(old);
+
+        old.rig.apply(new Activation(Version.V7));
+        assertThat(doubts(old, "A")).containsExactly(SPAN_OVERDUE);
+        assertThat(old.rig.margin("A").requirement()).isEqualByComparingTo("900");
+
+        assertThat(fileOfSize(1, 1, 50)).map(old::send).containsOnly(Outcome.SAVED);
+        restart(old);
+        assertThat(doubts(old, "A")).isEmpty();
+        assertThat(old.rig.margin("A").requirement()).isEqualByComparingTo("58500");
     }
 }

@@ -1,8 +1,10 @@
 package org.shortfall.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.span.SpanCommodity;
 import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
 import org.shortfall.model.span.SpanSeries;
 import org.shortfall.model.span.SpanSpread;
 
@@ -10,6 +12,7 @@ import org.shortfall.model.span.SpanSpread;
  * A piece of a {@link org.shortfall.model.span.SpanFile}. The parts are sent in order, and the whole file takes effect at the journal position of the last.
  *
  * @param index counts from 0
+ * @param reading null if the part was read or stored before version 7, which then flags the file's holders
  */
 public record SpanPart(
         SpanHeader header,
@@ -17,7 +20,10 @@ public record SpanPart(
         int count,
         List<SpanCommodity> commodities,
         List<SpanSpread> interSpreads,
-        List<SpanSeries> series)
+        List<SpanSeries> series,
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        SpanReading reading)
         implements Input.ForEveryShard {
     private static final int MOST_PARTS = 100_000;
 
@@ -27,6 +33,9 @@ public record SpanPart(
         commodities = List.copyOf(commodities);
         interSpreads = List.copyOf(interSpreads);
         series = List.copyOf(series);
+        if (reading != null && reading.bases().size() != series.size()) {
+            throw new InvalidInputException("a SPAN file's part needs one basis for each series");
+        }
     }
 
     public boolean isLast() {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.shortfall.model.Decimals;
@@ -11,8 +12,10 @@ import org.shortfall.model.InvalidInputException;
 
 /** A small part of an XML file, such as one contract, with typed access to its children. */
 record Element(String name, int line, String text, List<Element> children) {
-    private static final Pattern NUMBER = Pattern.compile("[-+]?([0-9]{1,12}(\\.[0-9]{0,20})?|\\.[0-9]{1,20})");
+    private static final Pattern NUMBER =
+            Pattern.compile("[-+]?([0-9]{1,12}(\\.[0-9]{0,20})?|\\.[0-9]{1,20})([eE][-+]?0*[0-9]{1,2})?");
 
+    private static final int MOST_PLACES = 20;
     private static final int MOST_SCALED_DIGITS = 18;
 
     /** One whose children are still to be read. */
@@ -52,7 +55,18 @@ record Element(String name, int line, String text, List<Element> children) {
         if (!NUMBER.matcher(text).matches()) {
             throw refusal("is not a number: " + text);
         }
-        return new BigDecimal(text);
+        BigDecimal value = new BigDecimal(text);
+        return value.setScale(Math.clamp(value.scale(), 0, MOST_PLACES), RoundingMode.HALF_EVEN);
+    }
+
+    /** A rate of class 1, for the class that this factor derives from it. */
+    BigDecimal times(BigDecimal factor) {
+        BigDecimal product = decimal().multiply(factor);
+        return product.setScale(Math.clamp(product.scale(), 0, MOST_PLACES), RoundingMode.HALF_EVEN);
+    }
+
+    boolean isTrue(String child) {
+        return Set.of("1", "true").contains(textOf(child, "0"));
     }
 
     /** In units of so many decimal places, rounded half to even. */

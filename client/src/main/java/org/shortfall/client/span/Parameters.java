@@ -18,7 +18,37 @@ import org.shortfall.model.span.SpanSpread;
 import org.shortfall.model.span.SpanSpread.Leg;
 
 /** Interprets a clearing house's combined commodities and spreads. */
-record Parameters(Element house) {
+record Parameters(Element house, RateClasses classes) {
+    /** Any other part of a clearing house may change every margin, so it is reported as not implemented. */
+    private static final Set<String> UNDERSTOOD_OF_HOUSE = Set.of(
+            "ec",
+            "name",
+            "isContractScale",
+            "isNetMargin",
+            "finalizeMeth",
+            "oopDeltaMeth",
+            "capAnov 0",
+            "capAnov false",
+            "minIntExDeltaPct 0",
+            "lookAheadYears",
+            "lookAheadDays",
+            "daysPerYear",
+            "custUseLov 1",
+            "custUseLov true",
+            "useLovPct 1",
+            "useLovPct 100",
+            "limitSubAccountOffset",
+            "capRiskArray 0",
+            "curConv",
+            "pbRateDef",
+            "pointDef",
+            "zeroCurve",
+            "ccDef",
+            "superSpreads",
+            "superInterClearSpreads",
+            "interSpreads",
+            "interClearSpreads");
+
     /** Any other part of a combined commodity may change its margin, so it is reported as not implemented. */
     private static final Set<String> UNDERSTOOD = Set.of(
             "cc",
@@ -54,8 +84,10 @@ record Parameters(Element house) {
      * A product's place in its combined commodity.
      *
      * @param deltaScale null if each contract states its own
+     * @param deltaMethod how the delta of an option on a physical is given a period
+     * @param factor what multiplies its arrays for the rate class
      */
-    record Link(String commodity, @Nullable Long deltaScale) {}
+    record Link(String commodity, @Nullable Long deltaScale, String deltaMethod, BigDecimal factor) {}
 
     List<SpanCommodity> commodities() {
         Set<String> codes = new HashSet<>();
@@ -65,7 +97,19 @@ record Parameters(Element house) {
                         "repeats the combined commodity " + definition.one("cc").text());
             }
         }
-        return house.all("ccDef").map(Parameters::commodity).toList();
+        classes.requireNamedIn(house);
+        List<String> lacking = notUnderstood(house, UNDERSTOOD_OF_HOUSE);
+        return house.all("ccDef")
+                .map(definition -> commodity(definition, lacking))
+                .toList();
+    }
+
+    private BigDecimal factorOf(Element definition) {
+        BigDecimal factor = classes.factorOf(definition).orElse(BigDecimal.ONE);
+        if (factor.signum() <= 0) {
+            throw definition.refusal("needs a positive factor in <adjRate>");
+        }
+        return factor;
     }
 
     List<Integer> pairedScenarios() {
@@ -77,14 +121,22 @@ record Parameters(Element house) {
     }
 
     Map<Product, Link> links() {
-        boolean scalesContracts = Set.of("1", "true").contains(house.textOf("isContractScale", "0"));
+        boolean scalesContracts = house.isTrue("isContractScale");
+        String deltaMethod = house.textOf("oopDeltaMeth", "");
         Map<Product, Link> links = new HashMap<>();
         house.all("ccDef").forEach(definition -> {
             String commodity = definition.one("cc").text();
+            BigDecimal factor = factorOf(definition);
             definition.all("pfLink").forEach(link -> {
                 Product product =
                         new Product(link.one("exch").text(), link.one("pfId").text());
-                if (links.put(product, new Link(commodity, scalesContracts ? null : link.scaledOf("sc", Decimals.ONE)))
+                if (links.put(
+                                product,
+                                new Link(
+                                        commodity,
+                                        scalesContracts ? null : link.scaledOf("sc", Decimals.ONE),
+                                        link.textOf("oopDeltaMeth", deltaMethod),
+                                        factor))
                         != null) {
                     throw link.refusal("puts a product in a second combined commodity");
                 }
@@ -99,22 +151,39 @@ record Parameters(Element house) {
                         "superSpreads", "superInterClearSpreads", "interSpreads", "interClearSpreads")
                 .flatMap(house::all)
                 .flatMap(group -> group.children().stream()
+                        .filter(Parameters::hasLegs)
                         .map(each -> group.name().equals("interSpreads")
                                         && each.name().equals("dSpread")
-                                ? spread(each)
+                                ? spread(each, BigDecimal.ONE)
                                 : unimplemented(group.name() + " " + each.name(), each)));
         return byPriority(all);
     }
 
-    private static SpanCommodity commodity(Element definition) {
+    /** NSE's files have a spread with nothing in it. */
+    private static boolean hasLegs(Element spread) {
+        return spread.descendants()
+                .anyMatch(part -> part.name().endsWith("Leg") || part.name().equals("cc"));
+    }
+
+    private static List<String> notUnderstood(Element parent, Set<String> understood) {
         List<String> lacking = new ArrayList<>();
-        for (Element part : definition.children()) {
-            String stated = (part.name() + " " + part.text()).strip();
-            if (!UNDERSTOOD.contains(part.name()) && !UNDERSTOOD.contains(stated)) {
+        for (Element part : parent.children()) {
+            String stated = (part.name() + " " + part.text().replaceFirst("\\.0*$", "")).strip();
+            if (!understood.contains(part.name()) && !understood.contains(stated)) {
                 lacking.add(stated);
             }
         }
-        if (tiers(definition, "scanTiers").size() > 1) {
+        return lacking;
+    }
+
+    private SpanCommodity commodity(Element definition, List<String> lackingForHouse) {
+        List<String> lacking = new ArrayList<>(lackingForHouse);
+        lacking.addAll(notUnderstood(definition, UNDERSTOOD));
+        if (classes.factorOf(definition).isEmpty()) {
+            lacking.add("a rate class that is not derived from class 1");
+        }
+        BigDecimal factor = factorOf(definition);
+        if (tiers(definition, "scanTiers", factor).size() > 1) {
             lacking.add("scanning by tier");
         }
         if (definition
@@ -123,16 +192,17 @@ record Parameters(Element house) {
                         || !Set.of("0", "false").contains(link.textOf("applyBasisRisk", "0")))) {
             lacking.add("combinations or basis risk");
         }
-        List<SpanSpread> spreads = byPriority(definition.all("dSpread").map(Parameters::spread));
+        List<SpanSpread> spreads =
+                byPriority(definition.all("dSpread").filter(Parameters::hasLegs).map(each -> spread(each, factor)));
         spreads.stream()
                 .filter(each -> !each.method().equals(SpanSpread.FLAT_CHARGE))
                 .forEach(each -> lacking.add("spread method " + each.method()));
         return new SpanCommodity(
                 definition.one("cc").text(),
                 definition.one("currency").text(),
-                tiers(definition, "intraTiers"),
-                tiers(definition, "interTiers"),
-                tiers(definition, "somTiers"),
+                tiers(definition, "intraTiers", factor),
+                tiers(definition, "interTiers", factor),
+                tiers(definition, "somTiers", factor),
                 !definition.textOf("somMeth", "GROSS").equals("MAX"),
                 spreads.stream()
                         .filter(each -> each.method().equals(SpanSpread.FLAT_CHARGE))
@@ -141,13 +211,13 @@ record Parameters(Element house) {
                         .ofBaseRate("spotRate")
                         .map(rate -> new DeliveryRate(
                                 rate.one("pe").text(),
-                                rate.one("sprd").decimal(),
-                                rate.one("outr").decimal()))
+                                rate.one("sprd").times(factor),
+                                rate.one("outr").times(factor)))
                         .toList(),
                 List.copyOf(lacking));
     }
 
-    private static List<Tier> tiers(Element definition, String kind) {
+    private static List<Tier> tiers(Element definition, String kind, BigDecimal factor) {
         return definition
                 .all(kind)
                 .flatMap(tiers -> tiers.all("tier"))
@@ -155,11 +225,11 @@ record Parameters(Element house) {
                         tier.one("tn").whole(),
                         tier.textOf("sPe", ""),
                         tier.textOf("ePe", ""),
-                        tier.has("rate") ? rateOf(tier) : BigDecimal.ZERO))
+                        tier.has("rate") ? rateOf(tier, factor) : BigDecimal.ZERO))
                 .toList();
     }
 
-    private static SpanSpread spread(Element spread) {
+    private static SpanSpread spread(Element spread, BigDecimal factor) {
         List<Element> legs =
                 Stream.concat(spread.all("tLeg"), spread.all("pLeg")).toList();
         if (Stream.of("rpLeg", "dSpread", "volRate", "pmpsRate").anyMatch(spread::has)
@@ -171,7 +241,7 @@ record Parameters(Element house) {
         return new SpanSpread(
                 spread.one("spread").whole(),
                 spread.one("chargeMeth").text(),
-                rateOf(spread),
+                rateOf(spread, factor),
                 legs.stream().map(Parameters::leg).toList());
     }
 
@@ -201,12 +271,12 @@ record Parameters(Element house) {
                 ratio);
     }
 
-    private static BigDecimal rateOf(Element rated) {
+    private static BigDecimal rateOf(Element rated, BigDecimal factor) {
         return rated.ofBaseRate("rate")
                 .findFirst()
                 .orElseThrow(() -> rated.refusal("has no rate of class 1"))
                 .one("val")
-                .decimal();
+                .times(factor);
     }
 
     private static List<SpanSpread> byPriority(Stream<SpanSpread> spreads) {

@@ -5,17 +5,24 @@ import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
 import javax.xml.stream.XMLStreamException;
@@ -26,6 +33,8 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.span.SpanFile;
 import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
+import org.shortfall.model.span.SpanReading.Basis;
 import org.shortfall.model.span.SpanSeries;
 
 /** Reads SPAN's XML format 4.00, zipped or not. It builds one contract at a time, and keeps only its risk array. */
@@ -34,18 +43,31 @@ public final class SpanReader {
     public static final int MOST_CONTRACTS = 5_000_000;
 
     private static final int BYTES_PER_CONTRACT = 170;
+    private static final int MOST_HIDDEN_BYTES = 1 << 16;
     private static final int BYTES_PER_ELEMENT = 100;
     private static final byte[] ZIP_START = {'P', 'K', 3, 4};
+    private static final byte[] GZIP_START = {0x1f, (byte) 0x8b};
     private static final Set<String> PRODUCTS = Set.of("futPf", "oopPf", "oofPf", "ooePf");
 
     private final XmlCursor xml;
     private final List<Unlinked> unlinked = new ArrayList<>();
     private final IntConsumer memory;
+    private final Set<Integer> classesWithArrays = new HashSet<>();
+    private final Map<ContractId, String> periodsOfFutures = new HashMap<>();
     private int contracts;
+
+    private record ContractId(Product product, String id) {}
 
     /** A series whose combined commodity is not known yet, since those come last in a file. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Unlinked(Product product, String name, long[] cells) {}
+    private record Unlinked(
+            Product product,
+            String type,
+            String name,
+            long size,
+            long price,
+            List<ContractId> underlyings,
+            long[] cells) {}
 
     private SpanReader(InputStream in, long mostBytes, IntConsumer memory) throws XMLStreamException {
         this.memory = memory;
@@ -54,27 +76,37 @@ public final class SpanReader {
 
     /** Throws {@link InvalidInputException} unless the whole file can be read. The caller closes the stream. */
     public static SpanFile read(InputStream source) throws IOException {
-        return read(source, _ -> {});
+        return read(source, SpanReading.MAINTENANCE);
+    }
+
+    /** The same for one of the file's rate classes. A file whose classes leave the maintenance requirement unclear needs this. */
+    public static SpanFile read(InputStream source, int rateClass) throws IOException {
+        return read(source, rateClass, _ -> {});
     }
 
     /** The same. {@code memory} is told roughly how many more bytes of heap are being kept, and may throw to stop the reading. */
-    public static SpanFile read(InputStream source, IntConsumer memory) throws IOException {
-        return read(source, MOST_BYTES, memory);
+    public static SpanFile read(InputStream source, int rateClass, IntConsumer memory) throws IOException {
+        return read(source, rateClass, MOST_BYTES, memory);
     }
 
-    static SpanFile read(InputStream source, long mostBytes, IntConsumer memory) throws IOException {
+    static SpanFile read(InputStream source, int rateClass, long mostBytes, IntConsumer memory) throws IOException {
         InputStream in = new BufferedInputStream(source);
         in.mark(ZIP_START.length);
-        boolean isZipped = Arrays.equals(in.readNBytes(ZIP_START.length), ZIP_START);
+        byte[] start = in.readNBytes(ZIP_START.length);
         in.reset();
+        if (Arrays.equals(Arrays.copyOf(start, GZIP_START.length), GZIP_START)) {
+            throw new InvalidInputException("the SPAN file is gzipped: unpack it, or zip it instead");
+        }
         try {
-            if (!isZipped) {
-                return new SpanReader(in, mostBytes, memory).file();
+            if (!Arrays.equals(start, ZIP_START)) {
+                return new SpanReader(in, mostBytes, memory).file(rateClass);
             }
             ZipInputStream zip = new ZipInputStream(in);
-            zip.getNextEntry();
-            SpanFile file = new SpanReader(zip, mostBytes, memory).file();
-            if (zip.getNextEntry() != null) {
+            if (!nextFile(zip)) {
+                throw new InvalidInputException("the archive has no file");
+            }
+            SpanFile file = new SpanReader(zip, mostBytes, memory).file(rateClass);
+            if (nextFile(zip)) {
                 throw new InvalidInputException("the archive has more than one file");
             }
             return file;
@@ -84,7 +116,20 @@ public final class SpanReader {
         }
     }
 
-    private SpanFile file() throws XMLStreamException {
+    /** Passes over folders, and the hidden files that macOS adds to an archive. */
+    private static boolean nextFile(ZipInputStream zip) throws IOException {
+        for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+            if (!entry.isDirectory()
+                    && !entry.getName().startsWith(".", entry.getName().lastIndexOf('/') + 1)) {
+                return true;
+            } else if (zip.skip(MOST_HIDDEN_BYTES) == MOST_HIDDEN_BYTES) {
+                throw new InvalidInputException("the archive has a large hidden file");
+            }
+        }
+        return false;
+    }
+
+    private SpanFile file(int rateClass) throws XMLStreamException {
         if (!xml.nextChild() || !xml.name().equals("spanFile")) {
             throw new InvalidInputException("this is not a SPAN file: it does not start with <spanFile>");
         }
@@ -96,7 +141,23 @@ public final class SpanReader {
         }
         Element time = root.one("pointInTime");
         Element house = time.one("clearingOrg");
-        Parameters parameters = new Parameters(house);
+        Parameters parameters =
+                new Parameters(house, new RateClasses(house.all("pbRateDef").toList(), rateClass, classesWithArrays));
+        Map<Product, Link> links = parameters.links();
+        // A product that is in no combined commodity is left out.
+        List<SpanSeries> series = new ArrayList<>();
+        List<Basis> bases = new ArrayList<>();
+        for (Unlinked each : unlinked) {
+            Link link = links.get(each.product);
+            if (link != null) {
+                series.add(linked(each, link));
+                bases.add(basisOf(each, link));
+            }
+        }
+        if (series.isEmpty()) {
+            throw new InvalidInputException(
+                    "the SPAN file has no future or option with a risk array of rate class 1 and a combined commodity");
+        }
         LocalDate date = LocalDate.parse(time.one("date").text(), DateTimeFormatter.BASIC_ISO_DATE);
         return new SpanFile(
                 new SpanHeader(
@@ -107,7 +168,8 @@ public final class SpanReader {
                         parameters.pairedScenarios()),
                 parameters.commodities(),
                 parameters.interSpreads(),
-                linked(parameters.links()));
+                series,
+                new SpanReading(rateClass, bases));
     }
 
     /** Builds everything but the exchanges, which hold nearly all of a file. */
@@ -153,7 +215,16 @@ public final class SpanReader {
             switch (xml.name()) {
                 case "fut" -> {
                     Element future = xml.read();
-                    List<long[]> rows = new ArrayList<>(1);
+                    if (future.has("cId")) {
+                        periodsOfFutures.put(
+                                new ContractId(
+                                        new Product(
+                                                exchange, product.one("pfId").text()),
+                                        future.one("cId").text()),
+                                future.one("pe").text());
+                        memory.accept(BYTES_PER_CONTRACT);
+                    }
+                    Map<Long, List<long[]>> rows = new TreeMap<>();
                     addRow(future, future, rows);
                     addSeries(exchange, product, future, rows);
                 }
@@ -165,7 +236,7 @@ public final class SpanReader {
 
     private void options(String exchange, Element product) throws XMLStreamException {
         Element series = xml.open();
-        List<long[]> rows = new ArrayList<>();
+        Map<Long, List<long[]>> rows = new TreeMap<>();
         while (xml.nextChild()) {
             if (xml.name().equals("opt")) {
                 addRow(series, xml.read(), rows);
@@ -176,8 +247,13 @@ public final class SpanReader {
         addSeries(exchange, product, series, rows);
     }
 
-    /** A contract with no risk array is left out. */
-    private void addRow(Element series, Element contract, List<long[]> rows) {
+    /** The rows are by the size that the contract itself states. One with no risk array is left out. */
+    private void addRow(Element series, Element contract, Map<Long, List<long[]>> rows) {
+        contract.all("ra").forEach(array -> {
+            if (classesWithArrays.add(array.one("r").whole())) {
+                memory.accept(BYTES_PER_ELEMENT);
+            }
+        });
         List<Element> arrays = contract.ofBaseRate("ra").toList();
         if (arrays.isEmpty()) {
             return;
@@ -198,40 +274,71 @@ public final class SpanReader {
         for (int scenario = 0; scenario < losses.size(); scenario++) {
             row[SpanSeries.FIRST_LOSS + scenario] = losses.get(scenario).scaled(SpanSeries.LOSS_PLACES);
         }
-        rows.add(row);
+        rows.computeIfAbsent(stated(contract, "cvf"), _ -> new ArrayList<>()).add(row);
     }
 
-    private void addSeries(String exchange, Element product, Element series, List<long[]> rows) {
+    /** Zero if it is absent or empty. */
+    private static long stated(Element parent, String child) {
+        return parent.textOf(child, "").isEmpty() ? 0 : parent.scaledOf(child, 0);
+    }
+
+    private void addSeries(String exchange, Element product, Element series, Map<Long, List<long[]>> rowsBySize) {
         String name = String.join(
                 ":", exchange, product.one("pfCode").text(), series.one("pe").text());
         Product owner = new Product(exchange, product.one("pfId").text());
-        rows.stream()
+        long usualSize = stated(stated(series, "cvf") == 0 ? product : series, "cvf");
+        List<ContractId> underlyings = product.name().equals("oofPf")
+                ? series.all("undC")
+                        .map(each -> new ContractId(
+                                new Product(each.textOf("exch", exchange), each.textOf("pfId", "")),
+                                each.textOf("cId", "")))
+                        .toList()
+                : List.of();
+        memory.accept(BYTES_PER_ELEMENT * (1 + underlyings.size()));
+        rowsBySize.forEach((size, rows) -> rows.stream()
                 .sorted(Comparator.comparingLong(row -> row[0]))
                 .gather(Gatherers.windowFixed(SpanSeries.MOST_CONTRACTS))
                 .forEach(piece -> unlinked.add(new Unlinked(
                         owner,
+                        product.name(),
                         name,
-                        piece.stream().flatMapToLong(Arrays::stream).toArray())));
+                        size == 0 ? usualSize : size,
+                        stated(series, "p"),
+                        underlyings,
+                        piece.stream().flatMapToLong(Arrays::stream).toArray()))));
     }
 
-    /** A product that is in no combined commodity is left out. */
-    private List<SpanSeries> linked(Map<Product, Link> links) {
-        List<SpanSeries> all = new ArrayList<>();
-        for (Unlinked series : unlinked) {
-            Link link = links.get(series.product);
-            if (link != null) {
-                Long scale = link.deltaScale();
-                for (int at = 0; scale != null && at < series.cells.length; at += SpanSeries.WIDTH) {
-                    series.cells[at + SpanSeries.DELTA_SCALE] = scale;
+    private static SpanSeries linked(Unlinked series, Link link) {
+        long[] cells = series.cells;
+        Long scale = link.deltaScale();
+        boolean isDerived = link.factor().compareTo(BigDecimal.ONE) != 0;
+        for (int at = 0; at < cells.length; at++) {
+            if (scale != null && at % SpanSeries.WIDTH == SpanSeries.DELTA_SCALE) {
+                cells[at] = scale;
+            } else if (isDerived && at % SpanSeries.WIDTH >= SpanSeries.FIRST_LOSS) {
+                BigInteger loss = link.factor()
+                        .multiply(BigDecimal.valueOf(cells[at]))
+                        .setScale(0, RoundingMode.HALF_EVEN)
+                        .unscaledValue();
+                if (loss.bitLength() >= Long.SIZE) {
+                    throw new InvalidInputException("a risk array of " + series.name + " is too large");
                 }
-                all.add(new SpanSeries(series.name, link.commodity(), series.cells));
+                cells[at] = loss.longValue();
             }
         }
-        if (all.isEmpty()) {
-            throw new InvalidInputException(
-                    "the SPAN file has no future or option with a risk array of rate class 1 and a combined commodity");
+        return new SpanSeries(series.name, link.commodity(), cells);
+    }
+
+    /** An option on a future is spread in that future's month, which a serial or mid-curve option does not share. */
+    private Basis basisOf(Unlinked series, Link link) {
+        String period = series.underlyings.size() == 1 ? periodsOfFutures.get(series.underlyings.getFirst()) : null;
+        List<String> lacking = List.of();
+        if (period == null && !series.underlyings.isEmpty()) {
+            lacking = List.of("an option on anything but one future of the file");
+        } else if (series.type.equals("oopPf") && !Set.of("", "PERIOD").contains(link.deltaMethod())) {
+            lacking = List.of("oopDeltaMeth " + link.deltaMethod());
         }
-        return all;
+        return new Basis(series.size, series.price, period, lacking);
     }
 
     private static Kind kindOf(Element right) {

@@ -12,6 +12,6 @@ class SpanReaderTest {
     void readingStopsAtTheLimitOfSize() {
         InputStream in = new ByteArrayInputStream(("<spanFile>" + " ".repeat(100_000)).getBytes(UTF_8));
 
-        assertThatThrownBy(() -> SpanReader.read(in, 50_000, _ -> {})).hasMessageContaining("past the limit");
+        assertThatThrownBy(() -> SpanReader.read(in, 1, 50_000, _ -> {})).hasMessageContaining("past the limit");
     }
 }

@@ -338,6 +338,7 @@ paths:
       summary: "Put a clearing house's SPAN file in force, whole (role admin)"
       parameters:
         - $ref: "#/components/parameters/after"
+        - {name: rate_class, in: query, description: "The rate class to charge. By default the maintenance class, if that is clear", schema: {type: integer}}
         - {name: valid_through, in: query, description: "The last day on which it is not overdue. By default the weekday after its business date", schema: {type: string, format: date}}
       requestBody:
         required: true

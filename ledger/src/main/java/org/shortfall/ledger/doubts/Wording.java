@@ -203,6 +203,13 @@ public enum Wording {
     SPAN_CURRENCY("the file charges it in %s, which is not its currency"),
     SPAN_VALID_THROUGH("%s's file of %s was valid through %s"),
     SPAN_BEFORE_ADJUSTMENT("%s's file of %s may be from before the contract was adjusted"),
+    SPAN_BEFORE_ACTION("%s's file of %s may be from before a corporate action on its underlying: load the next one"),
+    SPAN_READ_EARLIER(
+            "%s's file of %s was loaded under an earlier version, without its contracts' sizes: load it again"),
+    SPAN_SIZE(
+            "the file's contract has a size of %s at a price of %s: state its multiplier and a recent price in those units"),
+    SPAN_SERIES_UNADJUSTED(
+            "it has been adjusted, and %s is its old series: state the new one, or if that is the same, load none and then it"),
     BEARS_ON_CLASS("%s: it bears on its whole class"),
     TERM_OF_CLASS("a term of %1$s bears on its whole class: correct or confirm %1$s"),
     RECONCILE_CASH("reconcile its cash, and dismiss this");

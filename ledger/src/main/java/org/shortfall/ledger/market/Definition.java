@@ -165,6 +165,15 @@ public record Definition(
         return risk == null ? null : RiskTerms.nameOrNull(risk.spanSeries());
     }
 
+    /** See {@link SpanContract#sized}. */
+    public @Nullable SpanContract inItsSize(SpanContract contract) {
+        return contract.sized(
+                terms.multiplier().hundredMillionths(),
+                Objects.requireNonNullElse(terms.deliverable(), terms.multiplier())
+                        .hundredMillionths(),
+                openingPrice);
+    }
+
     /** The contract follows from {@link SpanFiles}, so it is not stored here. */
     Definition withSpan(@Nullable SpanContract contract) {
         return new Definition(

@@ -15,6 +15,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.SpanPart;
 import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
@@ -50,7 +51,9 @@ public final class SpanFiles implements Section {
     public Verdict take(SpanPart part) {
         String name = part.header().clearingHouse();
         ClearingHouse standing = inForce.get(name);
-        if (standing != null && SpanHeader.ORDER.compare(part.header(), standing.header()) <= 0) {
+        if (standing != null
+                && SpanHeader.ORDER.compare(part.header(), standing.header()) <= 0
+                && !isNewReading(part, standing)) {
             return judgeRepeat(part, standing);
         } else if (standing == null && !arriving.containsKey(name) && inForce.size() + arriving.size() >= MOST_HOUSES) {
             return Verdict.refused(name + " is past the limit of " + MOST_HOUSES + " clearing houses");
@@ -61,12 +64,25 @@ public final class SpanFiles implements Section {
         } else if (part.index() > 0
                 && (part.index() > earlier.size()
                         || !earlier.getFirst().header().equals(part.header())
+                        || rateClassOf(earlier.getFirst()) != rateClassOf(part)
                         || earlier.getFirst().count() != part.count())) {
             return Verdict.refused("the start of " + part.header().describe()
                     + " is missing, as when two files are loaded at once: load it again");
         }
         add(part);
         return Verdict.SAVED;
+    }
+
+    /** The file in force may be loaded again for another rate class, or with the bases that it lacks. */
+    private static boolean isNewReading(SpanPart part, ClearingHouse standing) {
+        return part.reading() != null
+                && part.header().equals(standing.header())
+                && (standing.lacksBases() || rateClassOf(standing.parts().getFirst()) != rateClassOf(part));
+    }
+
+    private static int rateClassOf(SpanPart part) {
+        SpanReading reading = part.reading();
+        return reading == null ? SpanReading.MAINTENANCE : reading.rateClass();
     }
 
     private static Verdict judgeRepeat(SpanPart part, ClearingHouse standing) {

@@ -1,5 +1,6 @@
 package org.shortfall.margin.span;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,14 +11,18 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.SpanPart;
 import org.shortfall.model.span.SpanCommodity;
 import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
 import org.shortfall.model.span.SpanSeries;
 import org.shortfall.model.span.SpanSpread;
 
 /** A complete SPAN file, indexed. It never changes, and any thread may read it. Each file that is loaded equals only itself. */
 public final class ClearingHouse {
+    private record Series(SpanSeries arrays, SpanReading.Basis basis) {}
+
     private final List<SpanPart> parts;
+    private final boolean lacksBases;
     private final Map<String, SpanCommodity> commodities = new HashMap<>();
-    private final Map<String, List<SpanSeries>> seriesByName = new HashMap<>();
+    private final Map<String, List<Series>> seriesByName = new HashMap<>();
     private final List<SpanSpread> interSpreads = new ArrayList<>();
 
     /** The indexes of the spreads that have a leg in each of two commodities, which may be the same. */
@@ -25,12 +30,20 @@ public final class ClearingHouse {
 
     public ClearingHouse(List<SpanPart> parts) {
         this.parts = List.copyOf(parts);
+        lacksBases = parts.stream().anyMatch(part -> part.reading() == null);
         for (SpanPart part : parts) {
             part.commodities().forEach(each -> commodities.put(each.code(), each));
-            part.series()
-                    .forEach(each -> seriesByName
-                            .computeIfAbsent(each.name(), _ -> new ArrayList<>(1))
-                            .add(each));
+            SpanReading reading = part.reading();
+            for (int i = 0; i < part.series().size(); i++) {
+                SpanSeries arrays = part.series().get(i);
+                seriesByName
+                        .computeIfAbsent(arrays.name(), _ -> new ArrayList<>(1))
+                        .add(new Series(
+                                arrays,
+                                reading == null
+                                        ? SpanReading.Basis.UNSTATED
+                                        : reading.bases().get(i)));
+            }
             part.interSpreads().forEach(this::add);
         }
     }
@@ -53,6 +66,11 @@ public final class ClearingHouse {
         return parts.getFirst().header();
     }
 
+    /** Whether some part was read or stored without its contracts' sizes and months. */
+    public boolean lacksBases() {
+        return lacksBases;
+    }
+
     public List<SpanPart> parts() {
         return parts;
     }
@@ -60,11 +78,11 @@ public final class ClearingHouse {
     /** There is more than one if two of the file's products have the same code. */
     public List<SpanContract> find(String series, Kind kind, long strike) {
         List<SpanContract> found = new ArrayList<>(1);
-        for (SpanSeries each : seriesByName.getOrDefault(series, List.of())) {
-            int index = each.indexOf(SpanSeries.keyOf(kind, strike));
-            SpanCommodity commodity = commodities.get(each.commodity());
+        for (Series each : seriesByName.getOrDefault(series, List.of())) {
+            int index = each.arrays.indexOf(SpanSeries.keyOf(kind, strike));
+            SpanCommodity commodity = commodities.get(each.arrays.commodity());
             if (index >= 0 && commodity != null) {
-                found.add(new SpanContract(this, commodity, each, index, kind));
+                found.add(new SpanContract(this, commodity, each.arrays, each.basis, index, kind, BigDecimal.ONE));
             }
         }
         return found;

@@ -65,7 +65,7 @@ final class RandomSpan {
                 "19700101",
                 LocalDate.EPOCH,
                 IntStream.range(0, 16).mapToObj(i -> i ^ 1).toList());
-        house = new ClearingHouse(List.of(new SpanPart(header, 0, 1, commodities, spreads, series)));
+        house = new ClearingHouse(List.of(new SpanPart(header, 0, 1, commodities, spreads, series, null)));
     }
 
     /** Three in four of the futures and options get a contract of the present file. */

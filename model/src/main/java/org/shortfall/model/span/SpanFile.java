@@ -4,16 +4,19 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import org.shortfall.model.SpanPart;
 
 /**
- * One clearing house's risk parameters, for rate class 1.
+ * One clearing house's risk parameters, for one rate class.
  *
  * @param interSpreads in order of priority
  */
 public record SpanFile(
-        SpanHeader header, List<SpanCommodity> commodities, List<SpanSpread> interSpreads, List<SpanSeries> series) {
+        SpanHeader header,
+        List<SpanCommodity> commodities,
+        List<SpanSpread> interSpreads,
+        List<SpanSeries> series,
+        SpanReading reading) {
     /** So many contracts or spreads take about 100 KB. */
     private static final int ITEMS_IN_PART = 1000;
 
@@ -28,7 +31,8 @@ public record SpanFile(
                         header.pairedScenarios()),
                 commodities,
                 interSpreads,
-                series);
+                series,
+                reading);
     }
 
     public int contracts() {
@@ -42,10 +46,20 @@ public record SpanFile(
         List<List<SpanSpread>> ofSpreads = divide(interSpreads, _ -> 1);
         List<List<SpanSeries>> ofSeries = divide(series, SpanSeries::contracts);
         int count = Math.max(ofSeries.size(), Math.max(ofCommodities.size(), ofSpreads.size()));
-        return IntStream.range(0, count)
-                .mapToObj(i -> new SpanPart(
-                        header, i, count, piece(ofCommodities, i), piece(ofSpreads, i), piece(ofSeries, i)))
-                .toList();
+        List<SpanPart> parts = new ArrayList<>(count);
+        for (int i = 0, first = 0; i < count; i++) {
+            int end = first + piece(ofSeries, i).size();
+            parts.add(new SpanPart(
+                    header,
+                    i,
+                    count,
+                    piece(ofCommodities, i),
+                    piece(ofSpreads, i),
+                    piece(ofSeries, i),
+                    new SpanReading(reading.rateClass(), reading.bases().subList(first, end))));
+            first = end;
+        }
+        return parts;
     }
 
     private static <T> List<T> piece(List<List<T>> pieces, int index) {

@@ -63,7 +63,13 @@ public enum TermColumn {
     /** No column: the time of the latest override that stated one. */
     DATED_OVERRIDE,
     /** No column: the same for {@link #GOOD_UNTIL}. */
-    DATED_GOOD_UNTIL;
+    DATED_GOOD_UNTIL,
+    /** No column: the time of a stock's latest action that may have changed its options. Every shard keeps it. */
+    ADJUSTING_ACTION,
+    /** No column: the same for a dividend that may yet prove regular. */
+    UNTYPED_DIVIDEND,
+    /** No column: the time of an option's latest adjustment after which it had no SPAN series. Every shard keeps it. */
+    SERIES_CLEARED;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

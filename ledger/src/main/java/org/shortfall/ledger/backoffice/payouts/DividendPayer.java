@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.definitions.SpanFlags;
 import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
@@ -608,6 +609,7 @@ public final class DividendPayer {
             state.instruments
                     .optionsOn(state.names.instruments().survivor(stock))
                     .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
+            new SpanFlags(state).withdrawUntyped(state.names.instruments().survivor(stock), exTimeNs);
         }
     }
 

@@ -10,6 +10,8 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.definitions.SpanFlags;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -125,6 +127,7 @@ public final class OwedTerms implements Section {
 
     /** An adjustment has taken effect. It gives the terms of one action, which is the latest up to its time. */
     void stated(int option, long effectiveNs) {
+        new SpanFlags(state).noteAction(state.instruments.underlying(option), TermColumn.ADJUSTING_ACTION, effectiveNs);
         Owed owed = byOption.get(option);
         if (owed != null) {
             Long actionNs = actionsNs(option).floor(effectiveNs);
