@@ -159,6 +159,20 @@ class LateChargesAndBustsTest {
         assertThat(desk.rig.margin("A").incomplete()).isEqualTo(flagged);
     }
 
+    @Test
+    void anOrdersTotalMayBeInAnOpeningOfItsTradeDate() {
+        Desk desk = new Desk(STOCK);
+        desk.clock(80_000);
+        desk.rig.apply(CutOff.ofOpening("A", 75_600 * Desk.SECOND), ACCOUNT);
+
+        sendTotal(desk, 0, 80_000);
+
+        assertThat(desk.equity("A")).isZero();
+        assertThat(desk.rig.margin("A").reasons())
+                .extracting(reason -> reason.cause().label())
+                .contains("charge_after_statement");
+    }
+
     private static void sendTotal(Desk desk, int day, long second) {
         Execution total = OrderSummary.ofTotal(id("total").onDay(day), "O", second * Desk.SECOND);
         List<Charge> charges = List.of(new Charge("commission", "USD", BigDecimal.valueOf(500)));

@@ -35,7 +35,7 @@ class ValuesInAnyOrderTest {
     private static final long STEP_S = 50_000;
     private static final long END_S = 11 * STEP_S;
 
-    private enum Arrival {
+    enum Arrival {
         LIVE,
         LATE,
         SHUFFLED
