@@ -8,7 +8,6 @@
 - **Cost:** A file whose rows all end with a comma that its header lacks, and all have cells such as `100,150.25`, is refused.
 - **A row that also leaves out its empty last cell,** such as `A,ELM,1,500`, is refused if another row is shorter, it ends in a number under `book` or an unused column, and no clear row has one there. The same test has it.
   The cost is a file with short rows in which every numbered book stands in a row with two cells like thousands.
-- **Left:** With no shorter row, it is just like one whose book is 500. If its last column holds numbers, it is just like `Y,future,50,100` below `X,stock,50`. Refusing either would refuse ordinary files.
-  `UnclearFilesTest.norWhereNoOtherRowIsShort` is expected to fail.
+- **With no shorter row,** see [unquoted-separator-at-full-width.md](unquoted-separator-at-full-width.md).
 - **The first fix** took `ESH7,100` for a number, and counted only rows with two numbers side by side as signs of a closing comma. A second tester (a model) found that it refused ordinary files.
   The second missed `US$1,500`, so a currency's mark is now taken off as it is in any number.

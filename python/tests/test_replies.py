@@ -3,6 +3,7 @@
 import unittest
 
 from shortfall.answers import UNKNOWN_AGE_MS, freshness_of
+from shortfall.node_clock import NodeClock
 from shortfall.stream import server_sent_events
 
 
@@ -26,3 +27,20 @@ class RepliesTest(unittest.TestCase):
             events = list(server_sent_events([text[:cut], text[cut:]]))
 
             self.assertEqual(events, [{"id": "1", "data": '{"a": "é"}'}, {"id": "2", "data": "{}"}])
+
+    def test_heartbeats_behind_a_backlog_are_as_old_as_they_have_waited(self) -> None:
+        for answered_at in (100.01, 102.9):
+            clock = NodeClock(100, answered_at)
+            for sent_ms in range(50, 3000, 50):
+                sent_at = clock.sent_at(sent_ms, 103 + sent_ms / 100_000)
+
+                self.assertAlmostEqual(sent_at, 100 + sent_ms / 1000, delta=0.002)
+
+    def test_a_slow_handshake_ages_a_stream_only_until_it_is_steady(self) -> None:
+        clock = NodeClock(100, 100.8)
+        arrivals = {sent_ms: 100.8 + sent_ms / 1000 for sent_ms in range(50, 500, 50)}
+
+        delays = [arrived_at - clock.sent_at(sent_ms, arrived_at) for sent_ms, arrived_at in arrivals.items()]
+
+        self.assertAlmostEqual(delays[0], 0.8, delta=0.002)
+        self.assertAlmostEqual(delays[-1], 0, delta=0.002)

@@ -1,7 +1,6 @@
 """Follows the shortfall stream, and resumes it at another site after a failure."""
 
 import json
-import math
 import queue
 import threading
 import time
@@ -13,6 +12,7 @@ from urllib3.exceptions import HTTPError
 
 from shortfall.answers import UNKNOWN_AGE_MS, Json
 from shortfall.events import Event, event_of
+from shortfall.node_clock import NodeClock
 from shortfall.session import Session
 from shortfall.sites import RETRY_S, SiteFailure, Sites
 
@@ -20,9 +20,6 @@ from shortfall.sites import RETRY_S, SiteFailure, Sites
 MISSED_HEARTBEAT_S = 0.1
 SILENCE_S = 1.0
 MOST_QUEUED_EVENTS = 1000
-
-# The node's clock may run slower than ours by this share, which must not look like a growing delay.
-CLOCK_DRIFT = 0.0005
 
 
 @dataclass(frozen=True)
@@ -104,7 +101,7 @@ class Stream(Iterator[Event]):
         parameters = {"last_event_id": self._received_cursor, "after": after, "updates": self._updates}
         sent_at = time.monotonic()
         response = self._sites.request(url, "/v1/shortfalls/stream", parameters, None, SILENCE_S, stream=True)
-        started_at = math.inf
+        clock = NodeClock(sent_at, time.monotonic())
         try:
             for fields in server_sent_events(response.stream()):
                 if not self._is_open():
@@ -113,10 +110,8 @@ class Stream(Iterator[Event]):
                 if fields["event"] == "error":
                     raise SiteFailure(data["error"])
                 if fields["event"] == "heartbeat":
-                    # The quickest heartbeat relates the node's clock to ours. Later events were sent after this one.
-                    elapsed_s = data["sent_ms"] / 1000 * (1 + CLOCK_DRIFT)
-                    started_at = min(started_at, time.monotonic() - elapsed_s)
-                    sent_at = started_at + elapsed_s
+                    # Later events were sent after this one.
+                    sent_at = clock.sent_at(data["sent_ms"], time.monotonic())
                 self._received_cursor = fields["id"]
                 self._put(_Received(fields["event"], fields["id"], data, sent_at))
         finally:

@@ -64,7 +64,7 @@ final class CsvOptions {
 
     @Option(
             names = "--ragged-rows",
-            description = "Rows differ in their number of cells, and no number has a comma outside quotes.")
+            description = "No number has a comma outside quotes, so rows may differ in their number of cells.")
     private boolean raggedRows;
 
     @Option(

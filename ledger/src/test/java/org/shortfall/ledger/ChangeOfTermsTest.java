@@ -114,6 +114,21 @@ class ChangeOfTermsTest {
     }
 
     @Test
+    void soDoesAnOpeningPosition() {
+        desk.send(account("FLAT", 0));
+        desk.send(Rows.of(RowKind.POSITIONS, "account=A instrument=ES quantity=5 price=4900 complete=true"));
+        desk.fill("A", "ES", 1, "5000", 1);
+        desk.fill("A", "ES", -1, "5000", 1);
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+
+        desk.send(terms("ES multiplier=500"));
+        desk.restart();
+
+        assertThat(desk.rig.margin("A").reasons()).extracting(Reason::cause).contains(Reason.Cause.UNCLEAR_ORDER);
+        assertThat(desk.rig.margin("FLAT").incomplete()).isFalse();
+    }
+
+    @Test
     void anAccountKeepsItsMethod() {
         desk.send(Rows.of(RowKind.ACCOUNTS, "account=B method=portfolio cash=100"));
         desk.send(terms("X kind=stock price=100"));

@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.ContractDesk.restart;
@@ -79,6 +80,15 @@ class SchedulesTest {
 
         restart(desk);
         assertThat(requirement()).isEqualByComparingTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"RETAIL,Retail,true", "RETAIL,RETAIL.,true", "PRO,ＰＲＯ,true", "TIER_1,Tier 1,true", "A,A-,false", "T1.5,T15,false"})
+    void aNewNameMustDifferByMoreThanItsSpelling(String first, String second, boolean isRefused) {
+        desk.send(new Schedule(first, List.of()));
+        restart(desk);
+
+        assertThat(desk.send(new Schedule(second, List.of()))).isEqualTo(isRefused ? Outcome.REFUSED : Outcome.SAVED);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.shortfall.cli.csv;
 
+import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -256,7 +258,29 @@ public final class CsvTable {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
         dates = new Dates(spelling, nowNs);
         ids = new Ids(spelling.exactIds());
-        widths = new Widths(header, spelling.raggedRows());
+        widths = new Widths(header, spelling.raggedRows(), this::couldBeARow);
+    }
+
+    /** The cells are only a guess, so they must teach nothing of how the file is spelt. */
+    private boolean couldBeARow(List<String> cells) {
+        Row row = new Row(
+                cells,
+                header,
+                new Numbers(spelling.decimalMark(), header.separator()),
+                new Dates(spelling, nowNs),
+                new Ids(spelling.exactIds()),
+                nowNs);
+        Fields fields = new QualifiedRow(row, directory, spelling, _ -> {});
+        try {
+            if (header.layout() instanceof RowKind kind) {
+                var _ = kind.read(fields);
+            } else if (header.isOfSchedules()) {
+                var _ = new ScheduleRows().add(fields);
+            }
+            return true;
+        } catch (InvalidInputException _) {
+            return false;
+        }
     }
 
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */

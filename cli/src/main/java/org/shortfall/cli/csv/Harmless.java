@@ -150,7 +150,9 @@ enum Harmless {
     }
 
     boolean allows(String value, QualifiedRow row) {
-        return allows.test(value, row);
+        // In a schedule's row for many instruments, any other column may say which of them it is meant for.
+        boolean mayNarrow = row.row().header().isOfSchedules() && !row.has("instrument") && this != REMARK;
+        return !mayNarrow && allows.test(value, row);
     }
 
     boolean mindsZero() {

@@ -1,5 +1,6 @@
 package org.shortfall.cli.csv;
 
+import org.shortfall.model.rows.ScheduleRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,10 @@ record Header(
 
     boolean definesTerms() {
         return layout == RowKind.INSTRUMENTS;
+    }
+
+    boolean isOfSchedules() {
+        return layout.equals(ScheduleRows.LAYOUT);
     }
 
     boolean hasSide() {

@@ -471,6 +471,9 @@ final class QualifiedRow implements Fields {
     }
 
     private String impliedCurrency() {
+        if (row.header().isOfSchedules()) {
+            return Instrument.BASE_CURRENCY;
+        }
         String like = row.has("underlying") ? "underlying" : INSTRUMENT;
         Instrument defined = row.has(like) ? directory.find(name(like)) : null;
         return defined == null ? Instrument.BASE_CURRENCY : defined.currency();

@@ -1,5 +1,6 @@
 package org.shortfall.cli.csv;
 
+import org.shortfall.model.rows.ScheduleRows;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -57,8 +58,9 @@ enum Qualifier {
         return this == TRADE_SIDE ? SIDE.column() : name().toLowerCase(Locale.ROOT);
     }
 
+    /** None applies to schedules: a row with no instrument is for every stock, whatever such a column says. */
     boolean appliesTo(Layout layout) {
-        return appliesTo.test(layout);
+        return !layout.equals(ScheduleRows.LAYOUT) && appliesTo.test(layout);
     }
 
     /** How well a header's cell names it: lower is better, and negative is not at all. */

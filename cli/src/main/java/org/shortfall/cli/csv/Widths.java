@@ -1,5 +1,10 @@
 package org.shortfall.cli.csv;
 
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -9,6 +14,8 @@ import org.shortfall.model.InvalidInputException;
 /**
  * Finds a number that has a comma in it and no quotes. Such a comma moves the cells after it, and only the row's width can show that. So
  * two cells that could be one number are trusted only in a file whose rows all have one width, which is at least the header's.
+ * Even there a row may have left out an empty last cell. So one that is valid either way is refused, unless the other rows show that
+ * the second cell's column holds numbers and that the last is never empty.
  */
 final class Widths {
     private static final String AROUND = "[-+(\u2212 ]*(?:%s)[-) ]*(?:CR|DR)?";
@@ -18,9 +25,11 @@ final class Widths {
     private static final Pattern NUMBER = Pattern.compile(AROUND.formatted(WITH_SEPARATOR + "|" + WITH_DECIMAL_COMMA));
 
     private final Header header;
+    private final Predicate<List<String>> isValid;
     private final boolean isChecked;
     private final AtomicInteger firstWidth = new AtomicInteger();
     private final int leastWidth;
+    private final boolean lastMayBeLeftOut;
 
     /** The first line that has shown the file to be ragged, or zero. */
     private final AtomicInteger oddLine = new AtomicInteger();
@@ -33,10 +42,25 @@ final class Widths {
 
     private volatile boolean refusedAsTooWide;
 
-    /** @param mayBeRagged the user has said that no number has a comma outside quotes */
-    Widths(Header header, boolean mayBeRagged) {
+    /** The places at which a row has a number that can't be the end of the one before it. */
+    private final Set<Integer> holdNumbers = ConcurrentHashMap.newKeySet();
+
+    private final Set<Integer> refusedAt = ConcurrentHashMap.newKeySet();
+    private volatile boolean lastMayBeEmpty;
+    private volatile boolean passedAsFull;
+
+    /**
+     * @param mayBeRagged the user has said that no number has a comma outside quotes
+     * @param isValid whether such cells could be a row of this file
+     */
+    Widths(Header header, boolean mayBeRagged, Predicate<List<String>> isValid) {
+        this.isValid = isValid;
         this.header = header;
         leastWidth = header.lastRequiredPlace() + 1;
+        // A cell that had moved into a last column of values would not be the row's quantity times its price.
+        boolean endsWithValue = header.columns().containsKey("price")
+                && header.qualifiers().getOrDefault(Qualifier.VALUE.column(), 0) == header.width() - 1;
+        lastMayBeLeftOut = leastWidth < header.width() && !endsWithValue;
         isChecked = header.separator() == ',' && !mayBeRagged;
     }
 
@@ -70,11 +94,56 @@ final class Widths {
                 refusedAsTooWide = true;
             }
             refuse(cut, "it has more cells than the header");
+        } else if (cells.size() == header.width() && lastMayBeLeftOut) {
+            checkFull(cells);
         }
     }
 
+    private void checkFull(List<String> cells) {
+        if (cells.getLast().isEmpty()) {
+            if (!lastMayBeEmpty) {
+                lastMayBeEmpty = true;
+            }
+            return;
+        }
+        String cut = "";
+        for (int place = 1; place < cells.size(); place++) {
+            if (!mayBeThousands(cells.get(place - 1), cells.get(place))) {
+                if (!holdNumbers.contains(place) && Numbers.isPlain(cells.get(place))) {
+                    holdNumbers.add(place);
+                }
+            } else if (holdNumbers.contains(place) && !lastMayBeEmpty) {
+                if (!passedAsFull) {
+                    passedAsFull = true;
+                }
+            } else if (isValid.test(joinedAt(place, cells))) {
+                refusedAt.add(place);
+                cut = cells.get(place - 1) + "," + cells.get(place);
+            }
+        }
+        refuse(cut, "it may have left out an empty last cell");
+    }
+
+    /** Every pair of cells comes here, so most are ruled out before the pattern is tried. */
+    private static boolean mayBeThousands(String first, String second) {
+        return !first.isEmpty()
+                && Character.isDigit(first.charAt(first.length() - 1))
+                && second.length() >= 3
+                && Character.isDigit(second.charAt(2))
+                && (second.length() == 3 || !Character.isDigit(second.charAt(3)))
+                && THOUSANDS.matcher(withoutCurrency(first + "," + second)).matches();
+    }
+
+    private static List<String> joinedAt(int place, List<String> cells) {
+        List<String> joined = new ArrayList<>(cells);
+        joined.set(place - 1, cells.get(place - 1) + joined.remove(place));
+        joined.add("");
+        return joined;
+    }
+
     boolean needAnotherReading() {
-        return (oddLine.get() != 0 && passedAsEven) || (rowsEndWithAComma && refusedAsTooWide);
+        return (oddLine.get() != 0 && passedAsEven) || (rowsEndWithAComma && refusedAsTooWide)
+ || (lastMayBeEmpty ? passedAsFull : !Collections.disjoint(refusedAt, holdNumbers));
     }
 
     private static void refuse(String cut, String cause) {

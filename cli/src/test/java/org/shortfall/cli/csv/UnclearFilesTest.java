@@ -1,5 +1,6 @@
 package org.shortfall.cli.csv;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
@@ -397,7 +397,12 @@ class UnclearFilesTest {
             cost~A,ELM,-1,500.5~A,OAK,200        | '-1,500.5' may be one number
             book,note~A,OAK,200,main~A,ELM,1,500 | '1,500' may be one number
             book,note~A,ELM,1,500                | '1,500' may be one number
-            book~A,OAK,200,~A,ELM,1,500          | 200 OAK 1 ELM
+            book~A,OAK,200,~A,ELM,1,500          | '1,500' may be one number
+            book~A,ELM,1,500                     | '1,500' may be one number
+            book~A,OAK,200,main~A,ELM,1,500      | '1,500' may be one number
+            book,isin~A,ELM,1,500,main           | '1,500' may be one number
+            book~A,FIR,2,7~A,ELM,1,500~A,OAK,200, | '1,500' may be one number
+            book~A,ELM,1,500~A,OAK,2000,500      | 1 ELM 2000 OAK
             book~A,OAK,200~A,ELM,1,main          | 200 OAK 1 ELM
             book~A,OAK,200~A,ELM,1,500~A,FIR,2000,500 | '1,500' may be one number
             cost~A,ELM,1,500~A,OAK,200~A,FIR,2,7.5 | '1,500' may be one number
@@ -406,6 +411,12 @@ class UnclearFilesTest {
     void aCommaInANumberMovesNoCells(String rest, String expected) {
         assertThat(read(RowKind.POSITIONS, "account,instrument,quantity," + rest, UnclearFilesTest::figure))
                 .contains(expected);
+    }
+
+    @Test
+    void twoCellsAreTwoNumbersIfTheRowWouldBeInvalidWithOne() {
+        String text = FILL + ",book~v,1,A,ELM,100,150.25,main~v,2,A,ELM,50,150.10,";
+        assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).isEqualTo("100 ELM 50 ELM");
     }
 
     @Test
@@ -439,10 +450,13 @@ class UnclearFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a number with a comma and no quotes is misread if its row leaves out a last cell, and no other does",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "an unquoted 1,500 with no last cell passes among rows that all end in a number", withExceptions = AssertionError.class)
+    void norAmongNumberedBooks() {
+        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,book~A,OAK,20,7~A,ELM,1,500", UnclearFilesTest::figure))
+                .containsAnyOf("may be one number", "1500 ELM");
+    }
+
+    @Test
     void norWhereNoOtherRowIsShort() {
         assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,book~A,ELM,1,500", UnclearFilesTest::figure))
                 .containsAnyOf("may be one number", "1500 ELM");

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.market;
 
+import org.shortfall.model.ScheduleNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,7 @@ public final class Schedules implements Section {
     private final Versions versions;
     private final Effects effects;
     private final Map<String, Stored> stored = new TreeMap<>();
+    private final ScheduleNames spellings = new ScheduleNames();
 
     /** Other threads share it, so each change makes a new map. */
     private Map<String, HouseSchedule> inForce = Map.of();
@@ -69,6 +71,9 @@ public final class Schedules implements Section {
         Stated.requireNotAhead(schedule.statedAtNs(), nowNs);
         requireKnownTargets(schedule);
         Stored old = stored.get(schedule.name());
+        if (old == null && versions.has(RuleChange.SCHEDULE_NAMES_DIFFER)) {
+            spellings.requireNew(schedule.name());
+        }
         Stored sent = new Stored(schedule, idsOf(schedule), schedule.statedAtNs());
         if (old == null) {
             long statedAtNs = sent.statedAtNs == Stated.UNDATED ? undatedNs : sent.statedAtNs;
@@ -173,6 +178,7 @@ public final class Schedules implements Section {
     private Verdict put(Stored entry) {
         String name = entry.schedule.name();
         stored.put(name, entry);
+        spellings.add(name);
         HouseSchedule resolved = resolve(entry);
         if (resolved.equals(inForce.get(name))) {
             return Verdict.DUPLICATE;

@@ -1,5 +1,6 @@
 package org.shortfall.model.rows;
 
+import org.shortfall.model.ScheduleNames;
 import static org.shortfall.model.rows.Inputs.stated;
 
 import java.math.BigDecimal;
@@ -41,6 +42,7 @@ public final class ScheduleRows {
     };
 
     private final Map<String, Draft> drafts = new LinkedHashMap<>();
+    private final ScheduleNames spellings = new ScheduleNames();
 
     private static final class Draft {
         final Map<String, Row> rows = new LinkedHashMap<>();
@@ -55,6 +57,10 @@ public final class ScheduleRows {
     /** Returns the name of the row's schedule. Throws {@link InvalidInputException} for a row that is malformed, or contradicts an earlier one. */
     public String add(Fields fields) {
         String name = new Schedule(fields.name("schedule"), List.of()).name();
+        if (!drafts.containsKey(name)) {
+            spellings.requireNew(name);
+            spellings.add(name);
+        }
         Draft draft = drafts.computeIfAbsent(name, _ -> new Draft());
         Row row = rowOf(fields);
         if (!row.rates().equals(HouseRates.NONE)

@@ -17,8 +17,8 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
- * Flags the accounts that traded an instrument just before its kind, multiplier or currency changed. Such a change is
- * refused for anything held, but a first fill can come between that check and the change, and it paid by the old terms.
+ * Flags the accounts that hold an instrument when its kind, multiplier or currency changes. Such a change is
+ * refused for anything held, but a first fill or an opening position can come between that check and the change, and it paid by the old terms.
  * So did a trade that had been closed, and a bust of that would repay it by the new. During a recovery the change is not refused, and
  * any holding or trade may have been meant for the new terms.
  */
@@ -65,7 +65,10 @@ public final class RedefinedHoldings implements Section {
             }
         }
         boolean isRecovering = state.recoveries.isOpen();
-        if (isRecovering) {
+        if (!isRecovering) {
+            traded.values().removeIf(millionths -> millionths == 0);
+        }
+        if (isRecovering || state.versions.has(RuleChange.NEW_TERMS_FLAG_EVERY_HOLDER)) {
             redefined.stream()
                     .forEach(id -> state.doubts.raiseOnHolders(
                             id,
@@ -75,11 +78,7 @@ public final class RedefinedHoldings implements Section {
         }
         redefined.stream().forEach(state.postings::redefined);
         redefined.clear();
-        traded.forEach((holding, millionths) -> {
-            if (millionths != 0 || isRecovering) {
-                raise(holding.account, holding.instrument);
-            }
-        });
+        traded.forEach((holding, _) -> raise(holding.account, holding.instrument));
     }
 
     private void noteTrade(int instrument, long timeNs) {
