@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.ContractDesk.restart;
@@ -8,6 +7,7 @@ import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Rows.terms;
 
 import java.math.BigDecimal;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,7 +83,14 @@ class SchedulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"RETAIL,Retail,true", "RETAIL,RETAIL.,true", "PRO,ＰＲＯ,true", "TIER_1,Tier 1,true", "A,A-,false", "T1.5,T15,false"})
+    @CsvSource({
+        "RETAIL,Retail,true",
+        "RETAIL,RETAIL.,true",
+        "PRO,ＰＲＯ,true",
+        "TIER_1,Tier 1,true",
+        "A,A-,false",
+        "T1.5,T15,false"
+    })
     void aNewNameMustDifferByMoreThanItsSpelling(String first, String second, boolean isRefused) {
         desk.send(new Schedule(first, List.of()));
         restart(desk);

@@ -29,6 +29,9 @@ public final class ScheduleNames {
     }
 
     private static String plain(String name) {
-        return SEPARATORS.matcher(Normalizer.normalize(name, Normalizer.Form.NFKC)).replaceAll("").toUpperCase(Locale.ROOT);
+        return SEPARATORS
+                .matcher(Normalizer.normalize(name, Normalizer.Form.NFKC))
+                .replaceAll("")
+                .toUpperCase(Locale.ROOT);
     }
 }

@@ -1,7 +1,5 @@
 package org.shortfall.cli.csv;
 
-import org.shortfall.model.rows.RowKind;
-import org.shortfall.model.rows.ScheduleRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +19,8 @@ import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.PastMeaning;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
+import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 
 /**
  * A CSV file's rows of data, between its header and any trailer. It holds no rows: each pass reads the file again, and

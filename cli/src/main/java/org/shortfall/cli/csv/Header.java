@@ -1,6 +1,5 @@
 package org.shortfall.cli.csv;
 
-import org.shortfall.model.rows.ScheduleRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 
 /**
  * Where a file's columns are.

@@ -1,12 +1,12 @@
 package org.shortfall.cli.csv;
 
-import org.shortfall.model.rows.ScheduleRows;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import org.shortfall.model.rows.Balances;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.rows.ScheduleRows;
 
 /** A column that says how another is to be read, under the names that brokers give it, best first. */
 @SuppressWarnings("ImmutableEnumChecker") // The lists can't be modified, and the tests have no state.

@@ -1,12 +1,12 @@
 package org.shortfall.cli.csv;
 
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.shortfall.model.InvalidInputException;
@@ -142,8 +142,9 @@ final class Widths {
     }
 
     boolean needAnotherReading() {
-        return (oddLine.get() != 0 && passedAsEven) || (rowsEndWithAComma && refusedAsTooWide)
- || (lastMayBeEmpty ? passedAsFull : !Collections.disjoint(refusedAt, holdNumbers));
+        return (oddLine.get() != 0 && passedAsEven)
+                || (rowsEndWithAComma && refusedAsTooWide)
+                || (lastMayBeEmpty ? passedAsFull : !Collections.disjoint(refusedAt, holdNumbers));
     }
 
     private static void refuse(String cut, String cause) {

@@ -49,12 +49,14 @@ class ScheduleFilesTest {
             """)
     void dollarsAndRemarksAreRead(String rest) throws IOException {
         assertThat(refusalOf(rest)).isEmpty();
-        assertThat(rows.schedules().getFirst().rows().getFirst().rates().addonAbove()).isEqualTo(1000);
+        assertThat(rows.schedules().getFirst().rows().getFirst().rates().addonAbove())
+                .isEqualTo(1000);
     }
 
     private String refusalOf(String rest) throws IOException {
         Path path = Files.writeString(folder.resolve("file.csv"), "schedule," + rest.replace('~', '\n') + "\n");
-        CsvTable table = new CsvTable(path, ScheduleRows.LAYOUT, Spelling.UNSTATED, Columns.AS_NAMED, 0, _ -> false, DEFINED);
+        CsvTable table =
+                new CsvTable(path, ScheduleRows.LAYOUT, Spelling.UNSTATED, Columns.AS_NAMED, 0, _ -> false, DEFINED);
         BadRows bad = new BadRows();
         table.forEach(FileSlice.WHOLE, (fields, _) -> rows.add(fields), bad, table.newTotals());
         return String.join(" ", bad.describe());

@@ -1,6 +1,5 @@
 package org.shortfall.cli.csv;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
@@ -450,9 +450,14 @@ class UnclearFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an unquoted 1,500 with no last cell passes among rows that all end in a number", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "an unquoted 1,500 with no last cell passes among rows that all end in a number",
+            withExceptions = AssertionError.class)
     void norAmongNumberedBooks() {
-        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,book~A,OAK,20,7~A,ELM,1,500", UnclearFilesTest::figure))
+        assertThat(read(
+                        RowKind.POSITIONS,
+                        "account,instrument,quantity,book~A,OAK,20,7~A,ELM,1,500",
+                        UnclearFilesTest::figure))
                 .containsAnyOf("may be one number", "1500 ELM");
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.market;
 
-import org.shortfall.model.ScheduleNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +31,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Schedule;
 import org.shortfall.model.Schedule.Row;
 import org.shortfall.model.Schedule.Target;
+import org.shortfall.model.ScheduleNames;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;

@@ -23,6 +23,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 
 /**
@@ -32,6 +33,10 @@ import org.shortfall.model.RuleChange;
  */
 public final class Appraiser {
     private final PricedMarket market;
+    private final Market withDoubts;
+
+    /** The options with a doubt about the model. */
+    private final BitSet doubted = new BitSet();
 
     /** Each of the {@code instruments} must have its underlying and its currency listed. They include all that are held. */
     public Appraiser(Market market, BitSet instruments) {
@@ -41,6 +46,10 @@ public final class Appraiser {
     /** The same, with the options priced by this loop. */
     public Appraiser(Market market, BitSet instruments, Loop loop) {
         this.market = new PricedMarket(market, instruments, loop);
+        withDoubts = market;
+        instruments.stream()
+                .filter(id -> market.doubts(id).stream().anyMatch(Appraiser::dependsOnMarket))
+                .forEach(doubted::set);
     }
 
     /** Runs a task for each index below a count, perhaps on several threads, and returns when all have ended. */
@@ -49,9 +58,44 @@ public final class Appraiser {
         void run(int count, IntConsumer task);
     }
 
-    /** Uses the frozen account up. The margin has no flags, which are the same in every market. */
+    /** Uses the frozen account up. The margin has no flags. */
     public Margin value(FrozenAccount account) {
         return account.use(state -> new Appraisal(state).margin());
+    }
+
+    /** The same, with the account's real flags, and the doubts about each option that the model prices for it in this market. */
+    public Margin value(FrozenAccount account, Margin real) {
+        return account.use(state -> {
+            Margin figures = new Appraisal(state).margin();
+            List<Reason> ofModel = doubtsAboutModel(state);
+            return new Margin(
+                    figures.equity(),
+                    figures.requirement(),
+                    real.incomplete() || !ofModel.isEmpty(),
+                    real.overridden(),
+                    Reason.join(real.reasons(), ofModel));
+        });
+    }
+
+    private List<Reason> doubtsAboutModel(AccountState account) {
+        if (doubted.isEmpty()) {
+            return List.of();
+        }
+        List<Lot> lots = new ArrayList<>();
+        account.lots.forEach((instrument, book, _, quantity) -> {
+            if (quantity != 0 && doubted.get(instrument)) {
+                lots.add(new Lot(instrument, book, account.lots.exact(instrument, book, quantity)));
+            }
+        });
+        return lots.isEmpty()
+                ? List.of()
+                : Reference.value(account.holdings(lots), withDoubts).margin().reasons().stream()
+                        .filter(Appraiser::dependsOnMarket)
+                        .toList();
+    }
+
+    private static boolean dependsOnMarket(Reason reason) {
+        return reason.cause().isOfShorts() || reason.cause().isOfStressedHolders();
     }
 
     private static final class Sums {

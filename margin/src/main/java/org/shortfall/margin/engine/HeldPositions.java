@@ -5,12 +5,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.HouseSchedule;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
 
 /** What an account holds, as far as that decides which marks its value uses. */
 interface HeldPositions {
     Method method();
+
+    HouseSchedule schedule();
 
     /** Includes, perhaps twice, every instrument in which it has a net position. */
     int[] instruments();
@@ -30,6 +33,11 @@ interface HeldPositions {
             @Override
             public Method method() {
                 return holdings.method();
+            }
+
+            @Override
+            public HouseSchedule schedule() {
+                return market.schedule(holdings.schedule());
             }
 
             @Override

@@ -44,6 +44,19 @@ public interface Market {
         return new RiskVector.Modelled(Anchor.of(this, option));
     }
 
+    /** Whether the model gives the option's vector to an account on this schedule. A supplied one covers only the regulatory moves. */
+    default boolean isStressedByModel(int option, HouseSchedule schedule) {
+        int underlying = listing(option).terms().underlying();
+        Terms terms = listing(underlying).terms();
+        return !(vector(option) instanceof RiskVector.Supplied)
+                || schedule.termsOf(underlying, terms, version()).widensMoves(terms.rates());
+    }
+
+    /** Whether the option's very mark comes from the model, as in a shock. */
+    default boolean isMarkedByModel(int option) {
+        return false;
+    }
+
     /** The house schedules, by name. */
     default Map<String, HouseSchedule> schedules() {
         return Map.of();

@@ -123,7 +123,7 @@ public final class Reference {
         BigDecimal concentration = Rules.concentration(terms, units, listing.mark());
         if (terms.kind().isOption()) {
             Terms underlying = use(terms.underlying()).terms();
-            if (Stresses.usesVector(holdings.method(), underlying) && !terms.isBySpan()) {
+            if (doubted.containsKey(instrument) && usesModel(instrument, terms, underlying)) {
                 optionsUnderStress.add(instrument);
                 if (quantity.signum() < 0) {
                     shortsUnderStress.add(instrument);
@@ -142,6 +142,13 @@ public final class Reference {
         charge(terms.currency(), concentration, ZERO);
         positions.add(new Breakdown.Position(
                 instrument, terms.currency(), quantity, lots, listing.mark(), value, concentration));
+    }
+
+    private boolean usesModel(int option, Terms terms, Terms underlying) {
+        return market.isMarkedByModel(option)
+                || (Stresses.usesVector(holdings.method(), underlying)
+                        && !terms.isBySpan()
+                        && market.isStressedByModel(option, market.schedule(holdings.schedule())));
     }
 
     private void chargeStress(int currency, BigDecimal amount, List<StressedLeg> legs) {

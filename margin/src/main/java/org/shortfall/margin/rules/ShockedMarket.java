@@ -32,6 +32,13 @@ public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> mark
         return listing.withMark(Math.clamp(real.valuedAt(instrument) + gain, 0, Limits.MAX_PRICE));
     }
 
+    @Override
+    public boolean isMarkedByModel(int option) {
+        int underlying = real.listing(option).terms().underlying();
+        return !marks.containsKey(option)
+                && shockedMark(underlying) != real.listing(underlying).mark();
+    }
+
     /** A future's price may be below zero, and a fall takes it further down. */
     private long shockedMark(int instrument) {
         MarkedTerms listing = real.listing(instrument);

@@ -1,6 +1,5 @@
 package org.shortfall.model.rows;
 
-import org.shortfall.model.ScheduleNames;
 import static org.shortfall.model.rows.Inputs.stated;
 
 import java.math.BigDecimal;
@@ -18,6 +17,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Schedule;
 import org.shortfall.model.Schedule.Row;
 import org.shortfall.model.Schedule.Target;
+import org.shortfall.model.ScheduleNames;
 import org.shortfall.model.Stated;
 
 /** Gathers the rows of a file or a request into whole schedules. */

@@ -9,7 +9,6 @@ import org.shortfall.ledger.AccountCopies;
 import org.shortfall.margin.accounts.FrozenAccount;
 import org.shortfall.margin.engine.Appraiser;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Margin;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Stress;
@@ -43,13 +42,7 @@ final class StressRun {
                         .reduce(BigDecimal.valueOf(0, 2), BigDecimal::add));
     }
 
-    /** A shock raises no doubt and ends none. */
     private Forecast forecast(Answer actual, FrozenAccount account) {
-        Margin real = actual.margin();
-        Margin shocked = appraiser.value(account);
-        return new Forecast(
-                actual,
-                new Margin(
-                        shocked.equity(), shocked.requirement(), real.incomplete(), real.overridden(), real.reasons()));
+        return new Forecast(actual, appraiser.value(account, actual.margin()));
     }
 }

@@ -130,6 +130,7 @@ public final class SuspectMarks {
         }
         return state.versions.has(RuleChange.REFUSED_CONFIRMATIONS)
                         && state.doubts.isOnInstrument(id, Reason.Cause.NO_MODEL_PRICE)
+                        && !state.instruments.anchors.usesSupplied(id)
                 ? "no model can price the option from it: override it, or give the option a volatility or a vector"
                 : null;
     }
