@@ -9,7 +9,7 @@ import org.shortfall.model.naming.OsiSymbol;
  * Defines an instrument, or changes its terms. Prices are {@link Decimals}.
  *
  * @param price the mark until the first tick
- * @param liquidQuantity units held beyond this pay the add-on; {@link #ALWAYS_LIQUID} for no limit
+ * @param liquidQuantity shares held beyond this pay the add-on; {@link #ALWAYS_LIQUID} for no limit
  * @param deliverable how many units of its underlying one option delivers, where a split has made that differ from its
  *     multiplier. Its price and its strike still count for each unit of the multiplier
  * @param ownRisk null if it states none: see {@link #risk}
@@ -276,7 +276,8 @@ public record Instrument(
         return withDefaults(name, Kind.INDEX, level, 1, null, 0, 0);
     }
 
-    public static Instrument option(String name, Kind kind, long price, String underlying, long strike) {
+    /** In dollars, with a multiplier of 100. An option that an {@link InstrumentChange} defines takes those from its underlying. */
+public static Instrument option(String name, Kind kind, long price, String underlying, long strike) {
         return withDefaults(name, kind, price, 100, underlying, strike, 0);
     }
 

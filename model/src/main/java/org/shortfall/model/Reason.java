@@ -191,7 +191,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_IN_OPENING(
                 Flag.INCOMPLETE,
                 true,
-                "it opened while this dividend was unpaid, so its cash may lack it: if it held the same quantity at the ex time, book a statement and dismiss this; otherwise a statement from after the pay date ends it");
+                "it opened while this dividend was unpaid, so its cash may lack it: if it held the same quantity at the ex time, book a statement and dismiss this; otherwise a statement from after the pay date ends it"),
+MIXED_UNITS(Flag.INCOMPLETE, false, "its terms mix currencies or contract sizes");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

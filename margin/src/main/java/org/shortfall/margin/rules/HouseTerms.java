@@ -97,6 +97,6 @@ public record HouseTerms(
                 .divide(Rules.times(Rules.times(share, mark), usdPerUnit), 0, RoundingMode.DOWN)
                 .multiply(share);
         BigDecimal addon = Rules.times(units.abs().subtract(free), Rules.share(addonRate, mark));
-        return addon.subtract(Rules.concentration(stock, units, mark)).max(BigDecimal.ZERO);
+        return addon.subtract(Rules.concentration(stock, units, mark, version)).max(BigDecimal.ZERO);
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.market.prices;
 
+import org.shortfall.ledger.backoffice.definitions.MixedUnits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public final class PriceDoubts {
     public final RedefinedHoldings redefinedHoldings;
     public final UndefinedClasses classes;
     public final UnclearGroups groups;
+private final MixedUnits units;
     public final OldClassTerms oldClassTerms;
     public final OpenedPremiums premiums;
     private final UnsettledExpiries expiries;
@@ -73,6 +75,8 @@ public final class PriceDoubts {
         redefinedHoldings = new RedefinedHoldings(state);
         classes = new UndefinedClasses(state);
         groups = new UnclearGroups(state);
+units = new MixedUnits(state);
+state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStored);
         oldClassTerms = new OldClassTerms(state);
         premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
@@ -202,6 +206,7 @@ public final class PriceDoubts {
         quiet.review(id);
         classes.defined(old, id);
         groups.defined(old, id);
+units.defined(old, id);
         oldClassTerms.defined(old, id);
     }
 
