@@ -50,6 +50,6 @@ An ordinary fill takes under 1 us, so a worker can take only some tens of thousa
 
 - **Credits and delivery charges have only worked examples of our own.** No clearing house's expected totals were found. The element names were checked against CME's schema, which does not
   explain the methods, so the formulas for price risk and delta scaling are from memory of the published method.
-- **Rate classes.** Only class 1 is read, and `adjRate` is ignored. Takasbank's class 1 is initial margin, and its factor of 0.75 is probably for maintenance.
+- **Rate classes.** Only class 1's arrays are read, and [other classes are derived from them](formulas.md#span).
 - **Not implemented, and flagged:** scanning by tier, scanning-based and super spreads, credits between parts of two commodities, capped option value and risk exponents. CME's files are likely to need them.
 - A file with several clearing houses, or with other than 16 scenarios, is refused. A clearing house's file can be replaced, but not removed.

@@ -233,7 +233,7 @@ class SpanFilesTest {
 
     private void buyCall(String name, String columns, long timeS) {
         desk.fill("A", "F", -2, "50", timeS);
-        desk.send(terms(name + " kind=call underlying=X expiry=1970-06-01 span_series=X:F:197006 " + columns));
+        desk.send(terms(name + " kind=call underlying=X expiry=2070-06-01 span_series=X:F:197006 " + columns));
         desk.fill("A", name, 1, Decimals.format(desk.listing(name).mark()), timeS);
     }
 
@@ -347,4 +347,16 @@ class SpanFilesTest {
         assertThat(doubts(old, "A")).isEmpty();
         assertThat(old.rig.margin("A").requirement()).isEqualByComparingTo("58500");
     }
+
+@Test
+void anOptionWithANewRootIsFlaggedInItsOldSeriesWhateverItsSize() {
+ String call = "ACMECO700601C00045000";
+ desk.send(terms("X kind=stock price=45"));
+ buyCall(call, "price=15 strike=45", FRIDAY_S);
+ desk.clock(FRIDAY_S + 20);
+ desk.send(new OptionAdjustment(call, "ACMEC1700601C00045000", null, null, null, (FRIDAY_S + 10) * Desk.SECOND, (FRIDAY_S + 20) * Desk.SECOND));
+ load(fileOfSize(4, 100, 0));
+
+ assertThat(doubts(desk, "A")).containsExactly(SPAN_MISSING);
+}
 }

@@ -174,7 +174,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "this dividend states no pay date, so a statement may or may not have included it: send it again with pay_date, and reconcile the account again"),
-        SPAN_MISSING(Flag.INCOMPLETE, false, "the contract is not charged by a SPAN file, and should be"),
+        SPAN_MISSING(Flag.INCOMPLETE, false, "the contract is not charged by its own array in a SPAN file, and should be"),
         SPAN_OVERDUE(Flag.INCOMPLETE, false, "the contract is charged by an overdue SPAN file: load the next one"),
         SPAN_METHOD(
                 Flag.INCOMPLETE,

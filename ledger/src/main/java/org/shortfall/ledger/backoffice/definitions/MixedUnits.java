@@ -47,7 +47,7 @@ public record MixedUnits(Sections state) {
         Terms terms = state.instruments.get(id).terms();
         if (terms.kind() == Kind.FX) {
             return state.names.instruments().name(id).equals(Instrument.BASE_CURRENCY) ? Wording.SECOND_DOLLAR : null;
-        } else if (!terms.kind().isOption()) {
+        } else if (!terms.kind().isOption() || state.adjustments.isSettled(id) || !state.names.instruments().survives(id)) {
             return null;
         }
         Terms underlying = state.instruments.get(terms.underlying()).terms();
