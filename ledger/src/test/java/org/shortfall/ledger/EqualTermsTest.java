@@ -140,11 +140,15 @@ class EqualTermsTest {
         }
     }
 
-@ParameterizedTest
-@CsvSource({"price=0.5, 465625", "price=50 multiplier=0.01, 156250"})
-void aLiquidQuantityIsInSharesWhateverTheQuotation(String quotation, double before) {
- PortfolioDesk market = new PortfolioDesk(Version.V6, TODAY, "GBP kind=fx price=1.25 long_rate=0", "X kind=stock currency=GBP liquid_quantity=10000 addon_rate=0.5 " + quotation);
+    @ParameterizedTest
+    @CsvSource({"price=0.5, 465625", "price=50 multiplier=0.01, 156250"})
+    void aLiquidQuantityIsInSharesWhateverTheQuotation(String quotation, double before) {
+        PortfolioDesk market = new PortfolioDesk(
+                Version.V6,
+                TODAY,
+                "GBP kind=fx price=1.25 long_rate=0",
+                "X kind=stock currency=GBP liquid_quantity=10000 addon_rate=0.5 " + quotation);
 
- assertUpgrade(market, market.open("rules", "X=1000000"), before, 465_625);
-}
+        assertUpgrade(market, market.open("rules", "X=1000000"), before, 465_625);
+    }
 }

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.shortfall.model.Reason.Cause.CONTRADICTED_RATES;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
@@ -275,21 +275,25 @@ class ModelFitsTheMarkTest {
         assertThat(market.requirement(buyer)).isEqualTo(700);
     }
 
-/** The right rates are 0.045 and 0.013, at which the fund needs over 100,000. */
-@Test
-@ExpectedToFail(value = "a wrong rate that leaves some time value only changes the implied volatility", withExceptions = AssertionError.class)
-void aWrongRateThatLeavesALittleTimeValueIsFlaggedToo() {
- PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT.replace("591.21", "605"));
+    /** The right rates are 0.045 and 0.013, at which the fund needs over 100,000. */
+    @Test
+    @ExpectedToFail(
+            value = "a wrong rate that leaves some time value only changes the implied volatility",
+            withExceptions = AssertionError.class)
+    void aWrongRateThatLeavesALittleTimeValueIsFlaggedToo() {
+        PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT.replace("591.21", "605"));
 
- assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED))).contains(CONTRADICTED_RATES);
-}
+        assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED)))
+                .contains(CONTRADICTED_RATES);
+    }
 
-/** A binomial tree of 150 steps gives this mark at a volatility of 0.4, and a loss of 813 at the lowest point. */
-@Test
-@ExpectedToFail(value = "the model leaves out the value of early exercise", withExceptions = AssertionError.class)
-void aShortAmericanPutIsChargedWithinTheToleranceOfATree() {
- PortfolioDesk market = new PortfolioDesk(STOCK + " interest_rate=0.045", "P kind=put underlying=X strike=115 expiry=2029-02-18 price=27.35");
+    /** A binomial tree of 150 steps gives this mark at a volatility of 0.4, and a loss of 813 at the lowest point. */
+    @Test
+    @ExpectedToFail(value = "the model leaves out the value of early exercise", withExceptions = AssertionError.class)
+    void aShortAmericanPutIsChargedWithinTheToleranceOfATree() {
+        PortfolioDesk market = new PortfolioDesk(
+                STOCK + " interest_rate=0.045", "P kind=put underlying=X strike=115 expiry=2029-02-18 price=27.35");
 
- assertThat(market.requirement("portfolio", "P=-1")).isCloseTo(813, within(25.0));
-}
+        assertThat(market.requirement("portfolio", "P=-1")).isCloseTo(813, within(25.0));
+    }
 }

@@ -348,15 +348,22 @@ class SpanFilesTest {
         assertThat(old.rig.margin("A").requirement()).isEqualByComparingTo("58500");
     }
 
-@Test
-void anOptionWithANewRootIsFlaggedInItsOldSeriesWhateverItsSize() {
- String call = "ACMECO700601C00045000";
- desk.send(terms("X kind=stock price=45"));
- buyCall(call, "price=15 strike=45", FRIDAY_S);
- desk.clock(FRIDAY_S + 20);
- desk.send(new OptionAdjustment(call, "ACMEC1700601C00045000", null, null, null, (FRIDAY_S + 10) * Desk.SECOND, (FRIDAY_S + 20) * Desk.SECOND));
- load(fileOfSize(4, 100, 0));
+    @Test
+    void anOptionWithANewRootIsFlaggedInItsOldSeriesWhateverItsSize() {
+        String call = "ACMECO700601C00045000";
+        desk.send(terms("X kind=stock price=45"));
+        buyCall(call, "price=15 strike=45", FRIDAY_S);
+        desk.clock(FRIDAY_S + 20);
+        desk.send(new OptionAdjustment(
+                call,
+                "ACMEC1700601C00045000",
+                null,
+                null,
+                null,
+                (FRIDAY_S + 10) * Desk.SECOND,
+                (FRIDAY_S + 20) * Desk.SECOND));
+        load(fileOfSize(4, 100, 0));
 
- assertThat(doubts(desk, "A")).containsExactly(SPAN_MISSING);
-}
+        assertThat(doubts(desk, "A")).containsExactly(SPAN_MISSING);
+    }
 }

@@ -277,7 +277,7 @@ public record Instrument(
     }
 
     /** In dollars, with a multiplier of 100. An option that an {@link InstrumentChange} defines takes those from its underlying. */
-public static Instrument option(String name, Kind kind, long price, String underlying, long strike) {
+    public static Instrument option(String name, Kind kind, long price, String underlying, long strike) {
         return withDefaults(name, kind, price, 100, underlying, strike, 0);
     }
 

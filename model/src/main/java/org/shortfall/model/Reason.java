@@ -174,7 +174,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "this dividend states no pay date, so a statement may or may not have included it: send it again with pay_date, and reconcile the account again"),
-        SPAN_MISSING(Flag.INCOMPLETE, false, "the contract is not charged by its own array in a SPAN file, and should be"),
+        SPAN_MISSING(
+                Flag.INCOMPLETE, false, "the contract is not charged by its own array in a SPAN file, and should be"),
         SPAN_OVERDUE(Flag.INCOMPLETE, false, "the contract is charged by an overdue SPAN file: load the next one"),
         SPAN_METHOD(
                 Flag.INCOMPLETE,
@@ -192,7 +193,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 true,
                 "it opened while this dividend was unpaid, so its cash may lack it: if it held the same quantity at the ex time, book a statement and dismiss this; otherwise a statement from after the pay date ends it"),
-MIXED_UNITS(Flag.INCOMPLETE, false, "its terms mix currencies or contract sizes");
+        MIXED_UNITS(Flag.INCOMPLETE, false, "its terms mix currencies or contract sizes");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

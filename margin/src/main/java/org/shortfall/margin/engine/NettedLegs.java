@@ -58,9 +58,10 @@ final class NettedLegs {
             return false;
         }
         if (whole == 0 && instrument.ofConcentration != 0) {
-// Its liquid quantity may be a fraction of a unit.
-return false; }
-if (count == legs.length) {
+            // Its liquid quantity may be a fraction of a unit.
+            return false;
+        }
+        if (count == legs.length) {
             legs = Arrays.copyOf(legs, 2 * count);
             quantities = Arrays.copyOf(quantities, 2 * count);
             units = Arrays.copyOf(units, 2 * count);

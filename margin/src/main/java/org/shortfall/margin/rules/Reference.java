@@ -120,7 +120,8 @@ public final class Reference {
         Terms terms = listing.terms();
         BigDecimal units = Rules.units(terms, quantity);
         BigDecimal value = Rules.times(units, listing.mark());
-        BigDecimal concentration = Rules.concentration(terms, units, listing.mark(), market.version()); if (terms.kind().isOption()) {
+        BigDecimal concentration = Rules.concentration(terms, units, listing.mark(), market.version());
+        if (terms.kind().isOption()) {
             Terms underlying = use(terms.underlying()).terms();
             if (doubted.containsKey(instrument) && usesModel(instrument, terms, underlying)) {
                 optionsUnderStress.add(instrument);

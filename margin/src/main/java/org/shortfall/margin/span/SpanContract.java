@@ -55,10 +55,9 @@ public record SpanContract(
             return new SpanContract(house, commodity, series, basis, index, kind, ratio.stripTrailingZeros());
         }
         double decades = Math.rint(StrictMath.log10((double) multiplier / size));
-        return areWithin(SAME_SIZE, (double) multiplier, size * StrictMath.pow(10, decades))
-                        && areWithin(SAME_UNIT, (double) price * (double) multiplier, (double) basis.price() * size)
-                ? this
-                : null;
+        boolean isWorthTheSame = areWithin(SAME_SIZE, (double) multiplier, size * StrictMath.pow(10, decades))
+                && areWithin(SAME_UNIT, (double) price * (double) multiplier, (double) basis.price() * size);
+        return isWorthTheSame ? this : null;
     }
 
     private static boolean areWithin(double factor, double one, double other) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.Kind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
@@ -10,6 +9,7 @@ import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Validator;
@@ -29,7 +29,9 @@ record Contradictions(Sections state) {
         if (state.versions.has(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT)) {
             Validator.settlementTime(given, old, underlyingOf(given));
         }
-        if (old == null) { checkNotTheDollar(given.instrument(), given); checkSymbol(given.instrument(), given, 0);
+        if (old == null) {
+            checkNotTheDollar(given.instrument(), given);
+            checkSymbol(given.instrument(), given, 0);
             new MixedSettlements(state).checkSettlementTime(given);
             if (state.expired.pastNames.mayBeForgotten(given)) {
                 throw new InvalidInputException(
@@ -80,13 +82,18 @@ record Contradictions(Sections state) {
     void checkName(String name, int id) {
         if (applies()) {
             checkNotTheDollar(name, state.instruments.given(id));
-checkSymbol(name, state.instruments.given(id), MOST_DAYS_MOVED); } }
+            checkSymbol(name, state.instruments.given(id), MOST_DAYS_MOVED);
+        }
+    }
 
-private void checkNotTheDollar(String name, Instrument terms) {
- if (terms.kind() == Kind.FX && name.equalsIgnoreCase(Instrument.BASE_CURRENCY) && state.versions.has(RuleChange.TERMS_SHARE_THEIR_UNITS)) {
-  throw new InvalidInputException(name + " is the base currency, which needs no definition: leave this row out, and send dollars as cash");
- }
-}
+    private void checkNotTheDollar(String name, Instrument terms) {
+        if (terms.kind() == Kind.FX
+                && name.equalsIgnoreCase(Instrument.BASE_CURRENCY)
+                && state.versions.has(RuleChange.TERMS_SHARE_THEIR_UNITS)) {
+            throw new InvalidInputException(name
+                    + " is the base currency, which needs no definition: leave this row out, and send dollars as cash");
+        }
+    }
 
     /** A whole definition under a symbol that the instrument has given up may be that of the symbol's next owner. */
     void checkNoFormerSymbol(String name, Instrument sent) {

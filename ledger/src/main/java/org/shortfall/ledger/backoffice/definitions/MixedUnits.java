@@ -1,16 +1,16 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.Kind;
-import org.shortfall.model.Reason;
-import org.shortfall.model.Multiplier;
-import org.shortfall.model.Instrument;
-import org.shortfall.model.RuleChange;
-import org.shortfall.margin.rules.Terms;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.market.Definition;
 import org.shortfall.ledger.state.Sections;
-import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 
 /**
  * Doubts terms whose figures the rules would compare in different units. They can't be refused, since an option and its underlying
@@ -47,13 +47,20 @@ public record MixedUnits(Sections state) {
         Terms terms = state.instruments.get(id).terms();
         if (terms.kind() == Kind.FX) {
             return state.names.instruments().name(id).equals(Instrument.BASE_CURRENCY) ? Wording.SECOND_DOLLAR : null;
-        } else if (!terms.kind().isOption() || state.adjustments.isSettled(id) || !state.names.instruments().survives(id)) {
+        } else if (!terms.kind().isOption()
+                || state.adjustments.isSettled(id)
+                || !state.names.instruments().survives(id)) {
             return null;
         }
         Terms underlying = state.instruments.get(terms.underlying()).terms();
         if (terms.currency() != underlying.currency()) {
             return Wording.CURRENCY_UNLIKE_UNDERLYING;
         }
-        return underlying.kind() == Kind.FUTURE && terms.multiplier().equals(OF_STOCK_OPTION) && !underlying.multiplier().equals(OF_STOCK_OPTION) && terms.deliverable() == null ? Wording.SIZE_UNLIKE_FUTURE : null;
+        return underlying.kind() == Kind.FUTURE
+                        && terms.multiplier().equals(OF_STOCK_OPTION)
+                        && !underlying.multiplier().equals(OF_STOCK_OPTION)
+                        && terms.deliverable() == null
+                ? Wording.SIZE_UNLIKE_FUTURE
+                : null;
     }
 }

@@ -126,10 +126,9 @@ public record SpanFlags(Sections state) {
     /** Null unless it changed the root of an OSI symbol. */
     private static @Nullable String newRoot(Conversion conversion) {
         OsiSymbol before = OsiSymbol.parse(conversion.before().instrument());
-        OsiSymbol after =
-                conversion.stated() instanceof OptionAdjustment stated && stated.newSymbol() instanceof String symbol
-                        ? OsiSymbol.parse(symbol)
-                        : null;
+        OptionAdjustment stated = conversion.stated();
+        String symbol = stated == null ? null : stated.newSymbol();
+        OsiSymbol after = symbol == null ? null : OsiSymbol.parse(symbol);
         return before == null || after == null || before.root().equals(after.root())
                 ? null
                 : after.root().strip();

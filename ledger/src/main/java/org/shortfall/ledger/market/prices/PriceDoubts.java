@@ -1,6 +1,5 @@
 package org.shortfall.ledger.market.prices;
 
-import org.shortfall.ledger.backoffice.definitions.MixedUnits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.backoffice.definitions.MixedUnits;
 import org.shortfall.ledger.backoffice.definitions.OldClassTerms;
 import org.shortfall.ledger.backoffice.definitions.OpenedPremiums;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
@@ -49,7 +49,7 @@ public final class PriceDoubts {
     public final RedefinedHoldings redefinedHoldings;
     public final UndefinedClasses classes;
     public final UnclearGroups groups;
-private final MixedUnits units;
+    private final MixedUnits units;
     public final OldClassTerms oldClassTerms;
     public final OpenedPremiums premiums;
     private final UnsettledExpiries expiries;
@@ -75,8 +75,8 @@ private final MixedUnits units;
         redefinedHoldings = new RedefinedHoldings(state);
         classes = new UndefinedClasses(state);
         groups = new UnclearGroups(state);
-units = new MixedUnits(state);
-state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStored);
+        units = new MixedUnits(state);
+        state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStored);
         oldClassTerms = new OldClassTerms(state);
         premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
@@ -206,7 +206,7 @@ state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStor
         quiet.review(id);
         classes.defined(old, id);
         groups.defined(old, id);
-units.defined(old, id);
+        units.defined(old, id);
         oldClassTerms.defined(old, id);
     }
 
