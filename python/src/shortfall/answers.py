@@ -1,10 +1,10 @@
 """The values that calls return, and how they are read from the HTTP API's JSON."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 Json = dict[str, Any]
 
@@ -80,17 +80,23 @@ class Forecast:
 
 SLOW_CALL = Reason("slow_call", "stale", "the answer aged on its way to the client")
 
+F = TypeVar("F", bound=Freshness)
+
+
+def aged(value: F, delay_s: float) -> F:
+    age_ms = min(UNKNOWN_AGE_MS, value.price_age_ms + math.ceil(delay_s * 1000))
+    if age_ms > FRESH_MS and not value.stale:
+        return replace(value, price_age_ms=age_ms, stale=True, reasons=(*value.reasons, SLOW_CALL))
+    return replace(value, price_age_ms=age_ms)
+
 
 def freshness_of(data: Json, delay_s: float) -> Freshness:
     """Adds the time since the node wrote the reply to the age of its prices."""
-    age_ms = min(UNKNOWN_AGE_MS, data["price_age_ms"] + math.ceil(delay_s * 1000))
     reasons = tuple(
         Reason(each["reason"], each["flag"], each["message"], each.get("instrument"), each.get("feed"))
         for each in data["reasons"]
     )
-    if age_ms > FRESH_MS and not data["stale"]:
-        return Freshness(age_ms, True, (*reasons, SLOW_CALL))
-    return Freshness(age_ms, data["stale"], reasons)
+    return aged(Freshness(data["price_age_ms"], data["stale"], reasons), delay_s)
 
 
 def margin_of(data: Json) -> Margin:

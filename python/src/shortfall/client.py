@@ -1,13 +1,17 @@
 """The client's calls."""
 
 import os
+import time
+import weakref
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from decimal import Decimal
 from urllib.parse import quote
 
 from shortfall.answers import Ack, Answer, AnswerList, Forecast, Json, answer_list_of, answer_of, forecast_of
 from shortfall.errors import Rejected
 from shortfall.feed import Feed
+from shortfall.latest import LatestAnswers
 from shortfall.session import Session
 from shortfall.sites import Parameters, Reply, Sites, encode
 from shortfall.stream import Stream
@@ -33,9 +37,12 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_s: float = 30,
     ) -> None:
-        self._sites = Sites(urls, api_token, ca_file)
+        self._new_sites = lambda: Sites(urls, api_token, ca_file)
+        self._sites = self._new_sites()
+        self._latest = LatestAnswers()
         self._session = Session()
         self._timeout_s = timeout_s
+        _CLIENTS.add(self)
 
     def __enter__(self) -> "Client":
         return self
@@ -61,28 +68,32 @@ class Client:
 
     def read(self, account: str, *, stale_ok: bool = False) -> Answer | None:
         """The account's margin, or None for an unknown account. Check `stale` and `incomplete` before acting on it."""
-        try:
-            reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
-        except Rejected as rejection:
-            if rejection.status == 404:
-                return None
-            raise
-        return answer_of(reply.data, reply.delay_s())
+        with self._latest.call():
+            try:
+                reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
+            except Rejected as rejection:
+                if rejection.status == 404:
+                    return None
+                raise
+            aged_at = time.monotonic()
+            return self._latest.in_order((answer_of(reply.data, reply.delay_s()),), aged_at)[0]
 
     def shortfalls(self, *, offset: int = 0, limit: int = 100, within: Decimal | None = None) -> AnswerList:
         """The accounts in shortfall, or with an excess under `within` times their requirement, the worst first."""
-        reply = self._call("/v1/shortfalls", {"offset": offset, "limit": limit, "within": within}, None, 4 * SILENCE_S)
-        return answer_list_of(reply.data, reply.delay_s())
+        return self._list("/v1/shortfalls", {"offset": offset, "limit": limit, "within": within}, 4 * SILENCE_S)
 
     def export(self) -> AnswerList:
         """Every account's answer."""
-        reply = self._call("/v1/export", {}, None, self._long_silence_s())
-        return answer_list_of(reply.data, reply.delay_s())
+        return self._list("/v1/export", {}, self._long_silence_s())
 
     def what_if(self, account: str, **proposal: object) -> Forecast:
         """The margin under any of `fills`, `cash`, `prices` and `stock_move`. It changes nothing."""
         reply = self._call(_path_of(account) + "/what-if", {}, proposal, 4 * SILENCE_S)
-        return forecast_of(reply.data, reply.delay_s())
+        aged_at = time.monotonic()
+        forecast = forecast_of(reply.data, reply.delay_s())
+        # The supposed figures were worked out from this very answer, so it is noted but never replaced.
+        self._latest.in_order((forecast.actual,), aged_at)
+        return forecast
 
     def get(self, path: str, **parameters: object) -> Json:
         """Any other GET of the HTTP API, as the node wrote it: decimals are strings, and ages leave out the way back."""
@@ -90,7 +101,7 @@ class Client:
 
     def stream(self, *, cursor: str | None = None, updates: Decimal | None = None) -> Stream:
         """Follows accounts into and out of shortfall, from a list of those in it or from an earlier event's cursor."""
-        return Stream(self._sites, self._session, cursor, updates)
+        return Stream(self._sites, self._session, self._latest, cursor, updates)
 
     def feed(self, name: str) -> Feed:
         """Publishes a price feed to every one of this client's URLs."""
@@ -105,17 +116,50 @@ class Client:
         for token in read_tokens:
             self._session.advance(token)
 
+    def _after_fork(self) -> None:
+        """The child must not share its parent's sockets, and has none of the threads of its feeds and streams."""
+        inherited, self._sites = self._sites, self._new_sites()
+        if inherited.closed.is_set():
+            self._sites.close()
+        inherited.abandon()
+        self._session.after_fork()
+        self._latest = LatestAnswers()
+
+    def _list(self, path: str, parameters: Parameters, silence_s: float) -> AnswerList:
+        with self._latest.call():
+            reply = self._call(path, parameters, None, silence_s)
+            aged_at = time.monotonic()
+            listed = answer_list_of(reply.data, reply.delay_s())
+            return replace(
+                listed,
+                accounts=self._latest.in_order(listed.accounts, aged_at),
+                doubtful=self._latest.in_order(listed.doubtful, aged_at),
+            )
+
     def _long_silence_s(self) -> float:
         """Half of the time is kept for another site."""
         return self._timeout_s / 2
 
     def _call(self, path: str, parameters: Parameters, body: object, silence_s: float) -> Reply:
+        version = self._session.version()
         after = self._session.tokens()
         encoded = None if body is None else encode(body)
         reply = self._sites.call(path, {**parameters, "after": after}, encoded, silence_s, self._timeout_s)
         if "token" in reply.data:
-            self._session.advance(reply.data["token"], covered=after)
+            self._session.advance(reply.data["token"], version)
         return reply
+
+
+_CLIENTS: "weakref.WeakSet[Client]" = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    for client in _CLIENTS:
+        client._after_fork()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
 
 
 def _path_of(account: str) -> str:

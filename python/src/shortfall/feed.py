@@ -81,6 +81,7 @@ class Feed:
 
     def tick(self, instrument: str, price: Decimal, source_time: datetime) -> None:
         """Of two ticks with the same time the second is a correction, and stands."""
+        self._sites.require_own_process()
         if not (isinstance(instrument, str) and instrument and instrument.isprintable()):
             raise ValueError(f"{instrument!r} is not the name of an instrument")
         if not price.is_finite():

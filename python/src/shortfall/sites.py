@@ -72,6 +72,7 @@ class Sites:
         if any(urlsplit(url).path for url in self.urls):
             raise ValueError(f"each URL must end with its host or port, and have no path: {urls!r}")
         self.closed = threading.Event()
+        self._is_abandoned = False
         self._pool = urllib3.PoolManager(
             num_pools=len(urls),
             headers={"Authorization": f"Bearer {api_token.strip()}", "Content-Type": "application/json"},
@@ -84,6 +85,16 @@ class Sites:
     def close(self) -> None:
         self.closed.set()
         self._pool.clear()
+
+    def abandon(self) -> None:
+        """Closes it in a forked child, where a thread of the parent may have held any of its locks."""
+        self.closed = threading.Event()
+        self.closed.set()
+        self._is_abandoned = True
+
+    def require_own_process(self) -> None:
+        if self._is_abandoned:
+            raise Unavailable("a feed or a stream does not survive a fork: open it in the process that uses it")
 
     def in_order(self) -> list[str]:
         with self._lock:

@@ -11,7 +11,8 @@ from decimal import Decimal
 from urllib3.exceptions import HTTPError
 
 from shortfall.answers import UNKNOWN_AGE_MS, Json
-from shortfall.events import Event, event_of
+from shortfall.events import Changed, Event, Listed, event_of
+from shortfall.latest import LatestAnswers
 from shortfall.node_clock import NodeClock
 from shortfall.session import Session
 from shortfall.sites import RETRY_S, SiteFailure, Sites
@@ -33,12 +34,14 @@ class _Received:
 class Stream(Iterator[Event]):
     """An iterator of events, for one thread. It ends when it or its client is closed."""
 
-    def __init__(self, sites: Sites, session: Session, cursor: str | None, updates: Decimal | None) -> None:
+    def __init__(
+        self, sites: Sites, session: Session, latest: LatestAnswers, cursor: str | None, updates: Decimal | None
+    ) -> None:
+        self._latest = latest
         self._sites = sites
         self._session = session
         self._updates = updates
         self._received_cursor = self._given_cursor = cursor
-        self._given_tokens: list[str] = []
         unknown = {"price_age_ms": UNKNOWN_AGE_MS, "stale": False, "reasons": []}
         self._heartbeat = _Received("heartbeat", cursor, unknown, time.monotonic())
         self._queue: queue.Queue[_Received | Exception] = queue.Queue(MOST_QUEUED_EVENTS)
@@ -55,9 +58,15 @@ class Stream(Iterator[Event]):
         self._closed = True
 
     def __next__(self) -> Event:
+        self._sites.require_own_process()
         while self._is_open():
             item = self._take()
-            event = event_of(item.kind, self._given_cursor, item.data, time.monotonic() - item.sent_at)
+            now = time.monotonic()
+            event = event_of(item.kind, self._given_cursor, item.data, now - item.sent_at)
+            if isinstance(event, Changed):
+                self._latest.in_order((event.answer,), now)
+            elif isinstance(event, Listed):
+                self._latest.in_order(event.accounts + event.doubtful, now)
             if event is not None:
                 return event
         raise StopIteration
@@ -74,8 +83,7 @@ class Stream(Iterator[Event]):
         if item.kind == "heartbeat":
             self._heartbeat = item
         self._given_cursor = item.cursor
-        self._session.advance(item.data["token"], covered=self._given_tokens)
-        self._given_tokens = [item.data["token"]]
+        self._session.advance(item.data["token"])
         return item
 
     def _is_open(self) -> bool:

@@ -56,6 +56,9 @@ final class ClusterStream implements Dispatcher.Standing {
         this.consistency = consistency;
         this.listener = listener;
         cursor = from;
+        if (consistency.equals(Consistency.SESSION)) {
+            context.listed().startNoting();
+        }
         token = context.floor(consistency);
         orders = dispatcher.routers().stream()
                 .map(_ -> new StreamOrder(context, read, this::onCorrected))

@@ -18,6 +18,7 @@ final class Context {
     private final NetworkLoop loop;
     private final Dictionary dictionary = new Dictionary(Wire.MAX_NAMES);
     private final LatestAnswers latest = new LatestAnswers();
+    private final ListedAnswers listed;
     private final Token emptyToken;
     private final AtomicReference<Token> token;
     /** For each shard, the newest position that was read with a stale answer allowed. */
@@ -34,6 +35,7 @@ final class Context {
         timeoutNs = options.timeout().toNanos();
         dialer = new Dialer(options.folder(), options.site(), options.node());
         loop = new NetworkLoop("shortfall-client-" + options.site());
+        listed = new ListedAnswers(latest, dictionary, loop, timeoutNs);
         emptyToken = Token.empty(cluster.id().toString(), cluster.shardCount());
         token = new AtomicReference<>(emptyToken);
         unconfirmed = new long[cluster.shardCount()];
@@ -76,6 +78,10 @@ final class Context {
     /** Only for the loop. */
     LatestAnswers latest() {
         return latest;
+    }
+
+    ListedAnswers listed() {
+        return listed;
     }
 
     Token emptyToken() {

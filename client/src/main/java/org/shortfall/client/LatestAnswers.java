@@ -34,6 +34,15 @@ final class LatestAnswers {
      * @param valuedNs no later than when the answers' ages were right
      */
     void putInOrder(AnswerRows answers, int[] accounts, long valuedNs) {
+        take(answers, accounts, valuedNs, true);
+    }
+
+    /** The same, for a call that asked for no order, and so keeps its own answers. */
+    void note(AnswerRows answers, int[] accounts, long valuedNs) {
+        take(answers, accounts, valuedNs, false);
+    }
+
+    private void take(AnswerRows answers, int[] accounts, long valuedNs, boolean replacesOlder) {
         fetch(answers, accounts);
         for (int row = 0; row < answers.size(); row++) {
             if (answers.has(row)) {
@@ -41,7 +50,7 @@ final class LatestAnswers {
                 int at = accounts[row] % PAGE_ROWS;
                 if (page.note(at, POSITION) <= answers.tag(row).position()) {
                     remember(answers, row, page, at, valuedNs);
-                } else {
+                } else if (replacesOlder) {
                     recall(answers, row, page, at, valuedNs);
                 }
             }

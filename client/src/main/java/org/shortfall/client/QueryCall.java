@@ -58,6 +58,7 @@ final class QueryCall<R> extends Call {
         Thread.startVirtualThread(() -> {
             try {
                 R result = decode(response);
+                context.listed().note(result, agedNs);
                 Seen<R> seen = envelope == null ? new Seen<>(result, floor) : Seen.of(result, floor, envelope);
                 handler.onResult(0, seen.valuedAt(agedNs).now());
             } catch (RuntimeException e) {

@@ -26,6 +26,9 @@ final class ReadCall extends Call {
         this.gate = gate;
         this.session = session;
         this.waiters = waiters;
+        if (session) {
+            context.listed().startNoting();
+        }
     }
 
     @Override
@@ -57,6 +60,8 @@ final class ReadCall extends Call {
         numberAccountsThatExist(answers);
         if (session) {
             context.latest().putInOrder(answers, waiters.accountNumbers(), agedNs);
+        } else {
+            context.latest().note(answers, waiters.accountNumbers(), agedNs);
         }
         for (int row = 0; row < waiters.size(); row++) {
             waiters.deliver(row, Optional.ofNullable(waiters.answer(answers, row, elapsedMs)));

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Handler;
 import org.shortfall.client.NodeReport;
@@ -159,6 +161,30 @@ class ReadTest extends WithCluster {
         assertThat(late.tag()).isEqualTo(newer.tag());
         assertThat(late.margin()).isEqualTo(newer.margin());
         assertThat(late.stale()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfAConfirmedReadOrAListOvertookIt(boolean isList) throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FakeNode node = cluster.node("a1");
+        client.submit(fill(1, first, 1)).join();
+        node.holding = true;
+        var overtaken = client.read(first);
+        Runnable oldReply = node.heldReplies.take();
+        node.holding = false;
+        cluster.pinned().submit(fill(2, first, 1)).join();
+        Answer newer = isList
+                ? client.export(Consistency.CONFIRMED)
+                        .join()
+                        .value()
+                        .getFirst()
+                        .answers()
+                        .getFirst()
+                : client.read(first, Consistency.CONFIRMED).join().value().orElseThrow();
+        oldReply.run();
+
+        assertThat(overtaken.join().orElseThrow().tag()).isEqualTo(newer.tag());
     }
 
     @Test
