@@ -45,8 +45,9 @@ public record SpanContract(
                 || areWithin(SAME_SIZE, (double) deliverable, size)) {
             return this;
         }
+        boolean lacksAPrice = price == 0 || basis.price() == 0;
         boolean isInSameUnit = kind.isOption()
-                || (price == 0 || basis.price() == 0
+                || (lacksAPrice
                         ? basis.size() == Decimals.ONE
                         : areWithin(SAME_UNIT, (double) price, (double) basis.price()));
         if (isInSameUnit) {
