@@ -1,6 +1,6 @@
 """A what-if with a payment in GBp, which is pence, counts it as that many pounds. The real payment waits in suspense.
 
-Promise: a what-if charges what its inputs really would (I8 of the promise list), and GBp is pence (fix-reports.md).
+Promise: a what-if charges what its inputs really would, and GBp is pence (fix-reports.md).
 Cause: NamedMarket.currency finds the code by idOf, which puts it in capitals. The control writes GBX, which is refused."""
 import json
 from book import define
