@@ -30,6 +30,9 @@ public record EarlySymbols(Sections state) {
                 .of(option)
                 .termsAt(timeNs, state.instruments.given(option))
                 .named(names.nameAt(option, timeNs));
+        if (!then.kind().isOption()) {
+            return IntStream.empty();
+        }
         return OsiNames.symbolsOf(then, state.instruments.given(state.arrivals.stockAt(option, timeNs))).stream()
                 .mapToInt(symbol -> names.idAt(symbol, timeNs))
                 .filter(id -> id >= 0 && !state.instruments.isListed(id));
