@@ -6,4 +6,4 @@
 - **Fix:** From version 7 it always does. `Market.isStressedByModel` decides whom the doubt flags, for the books and the reference alike.
 - **Test:** `ModelBesideAVectorTest`, which also shows the bug under version 6.
 - **Cost:** Options with vectors are checked at each move, as others are. A new vector or new terms visit the holders of a doubted option.
-- **What failed:** At first a list that was under way took its reasons from the new vectors. `BookEqualsReferenceTest` found that.
+- **What failed:** At first a list that was under way took its reasons from the new vectors. `BookEqualsReferenceTest` found that. The books also applied the rule under earlier versions, which `SharedSheetTest` found under version 1.

@@ -22,13 +22,7 @@ final class PlainUnquoted {
     private final Map<Integer, Seen> seen = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
 
-    void look(
-            int option,
-            Anchor at,
-            long quoteNs,
-            boolean hasOnlyTheStockTicked,
-            boolean isSupplied,
-            boolean isStockSuspect) {
+    void look(int option, Anchor at, long quoteNs, boolean hasOnlyTheStockTicked, boolean isStockSuspect) {
         Seen old = seen.get(option);
         long quotedAt = at.underlyingMark();
         long standsFromNs = history.nearestFromNs(at.option().underlying());
@@ -41,7 +35,7 @@ final class PlainUnquoted {
             }
         }
         seen.put(option, new Seen(quoteNs, quotedAt));
-        if (isSupplied || !at.hasMovedFarFrom(quotedAt)) {
+        if (!at.hasMovedFarFrom(quotedAt)) {
             doubted.remove(option);
         } else if (!isStockSuspect && at.misstatesLossSince(quotedAt)) {
             doubted.add(option);

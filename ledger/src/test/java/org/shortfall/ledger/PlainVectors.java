@@ -85,7 +85,6 @@ final class PlainVectors {
                 at,
                 pricedNs.applyAsLong(option),
                 ticked.contains(underlying) && !ticked.contains(option),
-                stands,
                 isStockSuspect);
         require(underlying, mark -> given == null || given.standsAt(mark) == stands);
         long ceiling = PlainSuspicions.ceiling(at.option().kind(), at.option().strike(), at.underlyingMark());

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /** Every instrument's terms and mark, by id. A price shock is a market that wraps another. */
@@ -48,7 +49,8 @@ public interface Market {
     default boolean isStressedByModel(int option, HouseSchedule schedule) {
         int underlying = listing(option).terms().underlying();
         Terms terms = listing(underlying).terms();
-        return !(vector(option) instanceof RiskVector.Supplied)
+        return !version().has(RuleChange.MODEL_IS_JUDGED_BESIDE_A_VECTOR)
+                || !(vector(option) instanceof RiskVector.Supplied)
                 || schedule.termsOf(underlying, terms, version()).widensMoves(terms.rates());
     }
 
