@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
@@ -171,6 +172,21 @@ class LateChargesAndBustsTest {
         assertThat(desk.rig.margin("A").reasons())
                 .extracting(reason -> reason.cause().label())
                 .contains("charge_after_statement");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The times of an order's fills are not kept", withExceptions = AssertionError.class)
+    void theTotalOfAnOrderThatWasFilledAfterAStatementIsCharged() {
+        Desk desk = deskWithTrades();
+        desk.clock(80_000);
+        reconcile(desk, 75_600, true, 10);
+        desk.rig.apply(
+                new Execution(id("late"), "", "X", Quantity.of(1), 50 * ONE, 79_000 * Desk.SECOND),
+                new ReportDetails(id("late"), true, List.of(), false, null, "O", false));
+
+        sendTotal(desk, 0, 80_000);
+
+        assertThat(desk.equity("A")).isEqualByComparingTo("-490");
     }
 
     private static void sendTotal(Desk desk, int day, long second) {

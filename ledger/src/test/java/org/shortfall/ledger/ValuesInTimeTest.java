@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
@@ -147,6 +149,17 @@ class ValuesInTimeTest {
         assertThat(isSupplied()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"deliverable=100", "expiry=1970-06-19"})
+    void aVectorOutlastsARowThatStatesWhatWasLeftOut(String term) {
+        desk.clock(300);
+        save(row("C kind=call underlying=X strike=110 price=5 stated_at=10"), vector(100));
+
+        save(row("C " + term + " stated_at=200"));
+
+        assertThat(isSupplied()).isTrue();
+    }
+
     @Test
     void aVectorEndsWhenAnAdjustmentLowersTheStrike() {
         desk.clock(300);
@@ -261,6 +274,33 @@ class ValuesInTimeTest {
         assertRight("12000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverrideAtTheLoweredMarkKeepsItsOwnTime(boolean reversed) {
+        desk.clock(300);
+        desk.tick("X", "100", 50);
+        save(override("100", 100), dividend(1, "2", 200, "regular"));
+
+        inOrder(reversed, override("98", 250), dividend(2, "-2", 200, "regular"));
+        restart(desk);
+
+        assertRight("9800");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverrideAtTheConvertedMarkKeepsItsOwnTime(boolean reversed) {
+        desk.clock(300);
+        desk.tick("X", "100", 50);
+        save(override("100", 100), split(1, 2, 1, 150, 300));
+
+        Input later = override("50", 250);
+        Input dividend = dividend(1, "2", 200, "regular");
+        desk.rig.apply(reversed ? dividend : later, reversed ? later : dividend);
+
+        assertRight("10400");
+    }
+
     @Test
     void anOverrideFromBeforeTheUpgradeGoesEx() {
         Desk old = new Desk(
@@ -355,6 +395,24 @@ class ValuesInTimeTest {
     }
 
     @Test
+    void aForgottenContractsFillIsNoTradeAtTimeZero() {
+        desk.clock(20 * DAY);
+        for (int day = 1; day <= 11; day++) {
+            save(row("F%d kind=future price=1 multiplier=1 contract_margin=1 expiry=1970-01-%02d".formatted(day, day)));
+            desk.fill("A", "F" + day, 1, "1", 100);
+            save(new Expiry("F" + day, price("1")));
+        }
+        // The call gets a forgotten future's id only after many epochs.
+        LongStream.range(1, 100).forEach(second -> desk.clock(20 * DAY + second));
+        save(row(CALL + " stated_at=10"));
+        desk.clock(21 * DAY);
+
+        save(split(1, 2, 1, 21 * DAY - 60, 21 * DAY));
+
+        assertRight("10000");
+    }
+
+    @Test
     void aWholeRowThatComesAloneIsNoEdit() {
         desk.clock(300);
         save(row("X long_rate=0.5 stated_at=200"));
@@ -365,9 +423,16 @@ class ValuesInTimeTest {
         assertThat(outcomeOfLone(Rows.terms("X long_rate=0.3"))).isEqualTo(Outcome.SAVED);
     }
 
+    @Test
+    void aWholeRowThatComesAloneIsAnEditUntilTheUpgradeIsComplete() {
+        Input whole = Rows.terms("X kind=stock price=100 long_rate=0.25");
+
+        assertThat(Stated.asLoneInput(whole, Version.V6)).isEqualTo(Stated.asEdit(whole)).isNotEqualTo(whole);
+    }
+
     /** The rig would take any undated input that is not marked as a row for an edit. */
     private Outcome outcomeOfLone(Input input) {
-        return desk.send(Stated.asRows(List.of(Stated.asLoneInput(input))).getFirst());
+        return desk.send(Stated.asRows(List.of(Stated.asLoneInput(input, VERSION))).getFirst());
     }
 
     @ParameterizedTest

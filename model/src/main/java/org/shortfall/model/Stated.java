@@ -57,13 +57,13 @@ public interface Stated<T extends Input> {
      * What a node makes of the only input of a call. A change of some terms is an edit. A whole row may be from an old file that is
      * replayed one row at a time, so it is an edit only if its sender says so.
      */
-    static Input asLoneInput(Input input) {
+    static Input asLoneInput(Input input, Version version) {
         boolean isWhole = input instanceof Instrument
                 || input instanceof Account
                 || input instanceof Scenarios
                 || (input instanceof InstrumentChange terms && terms.kind() != null && terms.price() != null)
                 || (input instanceof AccountChange account && account.cash() != null);
-        return isWhole ? input : asEdit(input);
+        return isWhole && version.has(RuleChange.WHOLE_ROWS_ARE_NO_EDITS) ? input : asEdit(input);
     }
 
     /** Declares an input with no time to be an edit that has just been made. Any other stays as it is. */

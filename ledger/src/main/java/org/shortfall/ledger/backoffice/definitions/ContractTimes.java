@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import java.util.Collections;
 import java.util.Set;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -17,15 +16,6 @@ import org.shortfall.model.Trade;
 
 /** Keeps as of when each option has paid what it pays, and places its vector and its stock's actions against that. */
 public record ContractTimes(Sections state) {
-    private static final Set<TermColumn> PAYOFF = Set.of(
-            TermColumn.KIND,
-            TermColumn.UNDERLYING,
-            TermColumn.STRIKE,
-            TermColumn.EXPIRY,
-            TermColumn.MULTIPLIER,
-            TermColumn.DELIVERABLE,
-            TermColumn.CURRENCY);
-
     private static final long CENT = Decimals.ONE / 100;
 
     /** Precedes a new option's terms, which may have to wait. A row with no time of its own is as old as the option's first trade. */
@@ -78,14 +68,24 @@ public record ContractTimes(Sections state) {
         if (!before.kind().isOption()) {
             return;
         }
-        Set<TermColumn> changed = new Restatements(state).differences(before, state.instruments.given(id));
-        if (!Collections.disjoint(changed, PAYOFF)) {
+        if (paysOtherwise(before, state.instruments.given(id))) {
             long changedNs =
                     Math.max(statedNs > 0 ? statedNs : state.arrivals.nowNs(), timeNs(id, TermColumn.REDEFINITION));
             state.latestTerms.ofInstruments.set(id, Set.of(TermColumn.REDEFINITION), changedNs);
             state.repricing.endSupplied(id);
             early.doubt(id);
         }
+    }
+
+    /** Stating a missing expiry, or the deliverable that was the default, makes no other contract of it. */
+    private boolean paysOtherwise(Instrument before, Instrument after) {
+        return new Restatements(state)
+                .differences(before, after).stream().anyMatch(column -> switch (column) {
+                    case KIND, UNDERLYING, STRIKE, MULTIPLIER, CURRENCY -> true;
+                    case EXPIRY -> before.expiry() != null;
+                    case DELIVERABLE -> !Conversion.delivers(before).equals(Conversion.delivers(after));
+                    default -> false;
+                });
     }
 
     /** An adjustment's ratio converts a vector only if the contract still delivers as many shares for as much money. */

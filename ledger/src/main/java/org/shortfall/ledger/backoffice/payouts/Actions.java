@@ -112,6 +112,7 @@ public final class Actions {
         }
         // A row is dated as it is sent, so one that comes again after a split has the old shares' price.
         if (standing != null
+                && !isNewPrice(standing, override)
                 && (old.mark(0) == next.mark(0)
                         || (standing.price() == override.price() && state.versions.has(RuleChange.ONE_GATE_FOR_MARKS)))
                 && standing.goodUntilNs() == override.goodUntilNs()
@@ -121,6 +122,13 @@ public final class Actions {
         }
         adjustments.set(id, next);
         return Verdict.SAVED;
+    }
+
+    /** It may give the mark that stands, but an action from before its time, if sent later, must not move it. */
+    private boolean isNewPrice(PriceOverride standing, PriceOverride override) {
+        return state.versions.has(RuleChange.OVERRIDES_GO_EX)
+                && override.timeNs() > standing.timeNs()
+                && override.price() != standing.price();
     }
 
     /** The same price of the same shares, as of a later time. No dividend before that time is in it, whenever that is sent. */

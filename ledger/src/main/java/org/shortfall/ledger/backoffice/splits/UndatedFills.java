@@ -55,8 +55,9 @@ public final class UndatedFills {
             BitSet family = new BitSet();
             family.set(stock);
             state.instruments.forEachOptionOn(stock, family::set);
-            state.recentFills
-                    .between(Long.MIN_VALUE, 0, family)
+            // A forgotten contract leaves trades of nothing at that time, under an id that another may have now.
+            state.recentFills.between(Long.MIN_VALUE, 0, family).stream()
+                    .filter(trade -> trade.millionths() != 0)
                     .forEach(trade -> bookedAtZero(trade.account(), trade.instrument()));
         }
     }
