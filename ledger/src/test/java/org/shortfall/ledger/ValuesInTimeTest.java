@@ -316,6 +316,36 @@ class ValuesInTimeTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Version 6 kept only an override's first time", withExceptions = AssertionError.class)
+    void anOverrideThatWasStatedAgainAfterADividendIsNotLoweredByTheUpgrade() {
+        Desk old = new Desk(
+                Version.V6, row("X kind=stock price=100"), account("A", 0), new OpeningPosition("A", "", "X", 100));
+        old.clock(300);
+        old.rig.apply(override("100", 100), dividend(1, "20", 200, "special"), override("100", 250));
+
+        old.rig.apply(new Activation(VERSION));
+
+        assertThat(old.equity("A")).isEqualByComparingTo("12000");
+    }
+
+    @Test
+    void aStrikeThatCameEarlyBeforeTheUpgradeWaitsForItsSplit() {
+        Desk old = new Desk(
+                Version.V6, row("X kind=stock price=100"), row(CALL), account("A", 0), new OpeningPosition("A", "", "C", -1));
+        old.clock(100);
+        old.rig.apply(split(1, 2, 1, 500, 100), row("C strike=55 stated_at=90"));
+        assertThat(ContractDesk.terms(old, "C")).isEqualTo("C 55 x100");
+
+        old.rig.apply(new Activation(VERSION));
+        restart(old);
+        assertThat(old.equity("A")).isEqualByComparingTo("-500");
+
+        old.clock(500);
+        assertThat(ContractDesk.terms(old, "C")).isEqualTo("C 55 x100");
+        assertThat(old.equity("A")).isEqualByComparingTo("-500");
+    }
+
+    @Test
     void termsFromABackupAreDatedByItsLastInput() {
         Desk old = new Desk(Version.V5, row("X kind=stock price=100"));
         old.rig.apply(new EntryTime(100 * SECOND));

@@ -50,6 +50,8 @@ public final class Definitions {
         restatements = new Restatements(state);
         contracts = new ContractTimes(state);
         state.versions.onActivation(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT, settlements::doubtStored);
+        state.versions.onActivation(
+                RuleChange.EARLY_TERMS_WAIT, () -> state.instruments.forEachListed(new EarlyTerms(state)::holdBack));
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
         state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, state.replacedRates::retire);
