@@ -331,7 +331,11 @@ class ValuesInTimeTest {
     @Test
     void aStrikeThatCameEarlyBeforeTheUpgradeWaitsForItsSplit() {
         Desk old = new Desk(
-                Version.V6, row("X kind=stock price=100"), row(CALL), account("A", 0), new OpeningPosition("A", "", "C", -1));
+                Version.V6,
+                row("X kind=stock price=100"),
+                row(CALL),
+                account("A", 0),
+                new OpeningPosition("A", "", "C", -1));
         old.clock(100);
         old.rig.apply(split(1, 2, 1, 500, 100), row("C strike=55 stated_at=90"));
         assertThat(ContractDesk.terms(old, "C")).isEqualTo("C 55 x100");
@@ -457,12 +461,15 @@ class ValuesInTimeTest {
     void aWholeRowThatComesAloneIsAnEditUntilTheUpgradeIsComplete() {
         Input whole = Rows.terms("X kind=stock price=100 long_rate=0.25");
 
-        assertThat(Stated.asLoneInput(whole, Version.V6)).isEqualTo(Stated.asEdit(whole)).isNotEqualTo(whole);
+        assertThat(Stated.asLoneInput(whole, Version.V6))
+                .isEqualTo(Stated.asEdit(whole))
+                .isNotEqualTo(whole);
     }
 
     /** The rig would take any undated input that is not marked as a row for an edit. */
     private Outcome outcomeOfLone(Input input) {
-        return desk.send(Stated.asRows(List.of(Stated.asLoneInput(input, VERSION))).getFirst());
+        return desk.send(
+                Stated.asRows(List.of(Stated.asLoneInput(input, VERSION))).getFirst());
     }
 
     @ParameterizedTest

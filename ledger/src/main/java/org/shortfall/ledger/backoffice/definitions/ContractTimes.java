@@ -79,13 +79,12 @@ public record ContractTimes(Sections state) {
 
     /** Stating a missing expiry, or the deliverable that was the default, makes no other contract of it. */
     private boolean paysOtherwise(Instrument before, Instrument after) {
-        return new Restatements(state)
-                .differences(before, after).stream().anyMatch(column -> switch (column) {
-                    case KIND, UNDERLYING, STRIKE, MULTIPLIER, CURRENCY -> true;
-                    case EXPIRY -> before.expiry() != null;
-                    case DELIVERABLE -> !Conversion.delivers(before).equals(Conversion.delivers(after));
-                    default -> false;
-                });
+        return new Restatements(state).differences(before, after).stream().anyMatch(column -> switch (column) {
+            case KIND, UNDERLYING, STRIKE, MULTIPLIER, CURRENCY -> true;
+            case EXPIRY -> before.expiry() != null;
+            case DELIVERABLE -> !Conversion.delivers(before).equals(Conversion.delivers(after));
+            default -> false;
+        });
     }
 
     /** An adjustment's ratio converts a vector only if the contract still delivers as many shares for as much money. */
