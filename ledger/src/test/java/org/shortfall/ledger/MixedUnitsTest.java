@@ -49,6 +49,26 @@ class MixedUnitsTest {
         assertThat(doubts(market, market.open("rules", "C=1"))).contains(MIXED_UNITS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"rules", "portfolio"})
+    void anIndexNeedNotStateItsOptionsCurrency(String method) {
+        String call = CALL.replace("USD", "JPY") + " settles=pm";
+        PortfolioDesk unstated = new PortfolioDesk(YEN, "X kind=index price=70", call);
+        PortfolioDesk stated = new PortfolioDesk(YEN, "X kind=index price=70 currency=JPY", call);
+        String seller = unstated.open(method, "C=-1000");
+
+        assertThat(doubts(unstated, seller)).isEmpty();
+        assertThat(unstated.requirement(seller)).isEqualTo(stated.requirement(method, "C=-1000"));
+    }
+
+    @Test
+    void theFlagSaysHowToChangeHeldTerms() {
+        PortfolioDesk market = new PortfolioDesk("X kind=future price=70 multiplier=1000 contract_margin=7000", CALL);
+
+        assertThat(market.margin(market.open("rules", "C=-1")).reasons())
+                .anyMatch(reason -> reason.detail().contains("reverse its positions"));
+    }
+
     @Test
     void noCurrencyCanTakeTheDollarsName() {
         Desk desk = new PortfolioDesk(YEN).desk;

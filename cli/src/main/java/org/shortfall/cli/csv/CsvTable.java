@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
@@ -37,6 +38,7 @@ public final class CsvTable {
     private final Predicate<String> isAccount;
     private final Layout layout;
     private final Directory directory;
+    private final KnownTerms known;
     private final Set<String> notes = new ConcurrentSkipListSet<>();
     private final AtomicReference<@Nullable String> asOf = new AtomicReference<>();
     private Numbers numbers;
@@ -60,6 +62,7 @@ public final class CsvTable {
             Predicate<String> isAccount,
             Directory directory) {
         this.directory = directory;
+        this.known = new KnownTerms(directory);
         this.path = path;
         this.layout = layout;
         this.modifiedMs = path.toFile().lastModified();
@@ -167,6 +170,9 @@ public final class CsvTable {
                 row.check();
                 noteCutOff(plain.cell(AS_OF));
                 consumer.accept(row, line);
+                if (header.definesTerms()) {
+                    known.noteDefinition(row);
+                }
                 if (totals != null) {
                     totals.add(row, line);
                 }
@@ -258,11 +264,27 @@ public final class CsvTable {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
         dates = new Dates(spelling, nowNs);
         ids = new Ids(spelling.exactIds());
-        widths = new Widths(header, spelling.raggedRows(), this::couldBeARow);
+        widths = new Widths(header, spelling.raggedRows(), this::couldMean);
+    }
+
+    /** Whether the row is valid with two of its cells joined, and its instrument does not show that it is meant as written. */
+    private boolean couldMean(List<String> written, List<String> joined) {
+        Input other = null;
+        try {
+            if (header.layout() instanceof RowKind kind) {
+                other = kind.read(guess(joined));
+                return known.fit(other) || !known.fit(kind.read(guess(written)));
+            } else if (header.isOfSchedules()) {
+                var _ = new ScheduleRows().add(guess(joined));
+            }
+            return true;
+        } catch (InvalidInputException _) {
+            return other != null;
+        }
     }
 
     /** The cells are only a guess, so they must teach nothing of how the file is spelt. */
-    private boolean couldBeARow(List<String> cells) {
+    private Fields guess(List<String> cells) {
         Row row = new Row(
                 cells,
                 header,
@@ -270,17 +292,7 @@ public final class CsvTable {
                 new Dates(spelling, nowNs),
                 new Ids(spelling.exactIds()),
                 nowNs);
-        Fields fields = new QualifiedRow(row, directory, spelling, _ -> {});
-        try {
-            if (header.layout() instanceof RowKind kind) {
-                var _ = kind.read(fields);
-            } else if (header.isOfSchedules()) {
-                var _ = new ScheduleRows().add(fields);
-            }
-            return true;
-        } catch (InvalidInputException _) {
-            return false;
-        }
+        return new QualifiedRow(row, directory, spelling, _ -> {});
     }
 
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */

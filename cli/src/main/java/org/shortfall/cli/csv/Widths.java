@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.shortfall.model.InvalidInputException;
@@ -25,7 +25,7 @@ final class Widths {
     private static final Pattern NUMBER = Pattern.compile(AROUND.formatted(WITH_SEPARATOR + "|" + WITH_DECIMAL_COMMA));
 
     private final Header header;
-    private final Predicate<List<String>> isValid;
+    private final BiPredicate<List<String>, List<String>> couldMean;
     private final boolean isChecked;
     private final AtomicInteger firstWidth = new AtomicInteger();
     private final int leastWidth;
@@ -51,10 +51,10 @@ final class Widths {
 
     /**
      * @param mayBeRagged the user has said that no number has a comma outside quotes
-     * @param isValid whether such cells could be a row of this file
+     * @param couldMean whether a row's cells, which come first, could stand for the others
      */
-    Widths(Header header, boolean mayBeRagged, Predicate<List<String>> isValid) {
-        this.isValid = isValid;
+    Widths(Header header, boolean mayBeRagged, BiPredicate<List<String>, List<String>> couldMean) {
+        this.couldMean = couldMean;
         this.header = header;
         leastWidth = header.lastRequiredPlace() + 1;
         // A cell that had moved into a last column of values would not be the row's quantity times its price.
@@ -116,12 +116,18 @@ final class Widths {
                 if (!passedAsFull) {
                     passedAsFull = true;
                 }
-            } else if (isValid.test(joinedAt(place, cells))) {
+            } else if (!holdsNames(place - 1) && couldMean.test(cells, joinedAt(place, cells))) {
                 refusedAt.add(place);
                 cut = cells.get(place - 1) + "," + cells.get(place);
             }
         }
         refuse(cut, "it may have left out an empty last cell");
+    }
+
+    /** Nobody writes a name with a separator of thousands. */
+    private boolean holdsNames(int place) {
+        return header.columns().getOrDefault("account", -1) == place
+                || header.columns().getOrDefault("instrument", -1) == place;
     }
 
     /** Every pair of cells comes here, so most are ruled out before the pattern is tried. */

@@ -419,6 +419,38 @@ class UnclearFilesTest {
         assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).isEqualTo("100 ELM 50 ELM");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | ACCOUNTS    | account,cash~101,500~102,750.25
+            false | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,10,102.5
+            true  | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,1,500
+            true  | POSITIONS   | account,instrument,quantity,price~A,ELM,1,100
+            false | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,7
+            true  | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,70
+            true  | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,NEW,50,100,7
+            false | INSTRUMENTS | instrument,kind,underlying,price,strike~FIR,stock,,100,~C,call,FIR,5,105
+            false | INSTRUMENTS | instrument,kind,price,multiplier,contract_margin~FIR,stock,10,,~F,future,70,100,600
+            false | INSTRUMENTS | instrument,kind,underlying,price,strike,multiplier~FIR,stock,,50,,~C,call,FIR,2.5,50,100
+            false | INSTRUMENTS | instrument,kind,underlying,price,strike,multiplier~C,call,FIR,2.5,50,100~FIR,stock,,50,,
+            true  | INSTRUMENTS | instrument,kind,underlying,price,strike,multiplier~FIR,stock,,5000,,~C,call,FIR,2.5,5,100
+            false | INSTRUMENTS | instrument,kind,underlying,strike,price,multiplier~C,call,ELM,50,3,100
+            false | INSTRUMENTS | instrument,price,contract_margin~OILF,71,900
+            true  | INSTRUMENTS | instrument,price,contract_margin~ESH7,5,100
+            true  | INSTRUMENTS | instrument,kind,price,multiplier~FIR,stock,50,100
+            """)
+    void orIfItsInstrumentFitsOnlyTheTwo(boolean isRefused, RowKind kind, String text) {
+        assertThat(read(kind, text, _ -> "loaded")).contains(isRefused ? "may be one number" : "loaded");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a stock's position needs no price, so the row could be 50,450 shares",
+            withExceptions = AssertionError.class)
+    void aStocksPositionAtItsOwnPriceIsRead() {
+        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,price~A,THAMES,50,450", UnclearFilesTest::figure))
+                .isEqualTo("50 THAMES");
+    }
+
     @Test
     void aFileMaySayThatItsRowsAreRagged() {
         String text = FILL + ",order_id~v,1,A,ELM,100,150.25,88123~v,2,A,ELM,50,150.10";

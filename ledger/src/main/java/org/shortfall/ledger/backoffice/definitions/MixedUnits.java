@@ -53,7 +53,9 @@ public record MixedUnits(Sections state) {
             return null;
         }
         Terms underlying = state.instruments.get(terms.underlying()).terms();
-        if (terms.currency() != underlying.currency()) {
+        // An index is in points, as its options' strikes are, so it need state no currency.
+        boolean isInPoints = underlying.kind() == Kind.INDEX && underlying.currency() == Terms.USD;
+        if (terms.currency() != underlying.currency() && !isInPoints) {
             return Wording.CURRENCY_UNLIKE_UNDERLYING;
         }
         return underlying.kind() == Kind.FUTURE
