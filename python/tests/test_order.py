@@ -7,6 +7,7 @@ import unittest
 import warnings
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import patch
 
 from shortfall import Answer, Client, Unavailable
 from shortfall.session import Session
@@ -17,6 +18,7 @@ FRESH = {"price_age_ms": 0, "stale": False, "reasons": []}
 class OrderTest(unittest.TestCase):
     def setUp(self) -> None:
         self.position = 1
+        self.stale = False
         self.before_reply: list[Callable[[], object]] = []
         test = self
 
@@ -44,8 +46,9 @@ class OrderTest(unittest.TestCase):
         if "stream" in path:
             beats = (json.dumps({**FRESH, "sent_ms": 0, "token": f"t1-c-{at}"}) for at in (9, 0))
             return "".join(f"id: {number}\nevent: heartbeat\ndata: {beat}\n\n" for number, beat in enumerate(beats))
-        answer = {
+        answer: dict[str, object] = {
             **FRESH,
+            "stale": self.stale,
             **dict.fromkeys(("equity", "requirement", "excess", "shortfall"), "0"),
             **{"incomplete": False, "overridden": False, "account": "A", "time": "2027-01-05T00:00:00+00:00"},
             **{"shard": 1, "position": self.position, "epoch": port, "token": f"t1-c-{self.position}"},
@@ -68,6 +71,28 @@ class OrderTest(unittest.TestCase):
             late = call()
 
             self.assertEqual(late.position, self.position)
+
+    def overtake_with_a_stale_answer(self) -> None:
+        """As a what-if does that proposes an instrument whose feed is down."""
+        self.position += 1
+        self.stale = True
+        self.read()
+        self.stale = False
+
+    def test_a_read_does_not_take_on_the_staleness_of_another_call(self) -> None:
+        self.before_reply.append(self.overtake_with_a_stale_answer)
+
+        with patch("shortfall.answers.FRESH_MS", 600_000):
+            late = self.read()
+
+        self.assertEqual((late.position, late.stale), (self.position, False))
+
+    @unittest.expectedFailure
+    def test_nor_does_a_list(self) -> None:
+        self.before_reply.append(self.overtake_with_a_stale_answer)
+
+        with patch("shortfall.answers.FRESH_MS", 600_000), patch("shortfall.client.SILENCE_S", 600):
+            self.assertFalse(self.client.shortfalls().accounts[0].stale)
 
     def test_a_stream_never_takes_the_token_back(self) -> None:
         with self.client.stream() as stream:

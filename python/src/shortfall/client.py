@@ -68,15 +68,21 @@ class Client:
 
     def read(self, account: str, *, stale_ok: bool = False) -> Answer | None:
         """The account's margin, or None for an unknown account. Check `stale` and `incomplete` before acting on it."""
+        deadline = time.monotonic() + self._timeout_s
         with self._latest.call():
-            try:
-                reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
-            except Rejected as rejection:
-                if rejection.status == 404:
-                    return None
-                raise
-            aged_at = time.monotonic()
-            return self._latest.in_order((answer_of(reply.data, reply.delay_s()),), aged_at)[0]
+            while True:
+                try:
+                    reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
+                except Rejected as rejection:
+                    if rejection.status == 404:
+                        return None
+                    raise
+                aged_at = time.monotonic()
+                own = answer_of(reply.data, reply.delay_s())
+                latest = self._latest.in_order((own,), aged_at)[0]
+                # A what-if that overtook this call may be stale only for what it proposed, so the node is asked again.
+                if own.stale or not latest.stale or aged_at > deadline:
+                    return latest
 
     def shortfalls(self, *, offset: int = 0, limit: int = 100, within: Decimal | None = None) -> AnswerList:
         """The accounts in shortfall, or with an excess under `within` times their requirement, the worst first."""

@@ -447,7 +447,10 @@ class UnclearFilesTest {
             value = "a stock's position needs no price, so the row could be 50,450 shares",
             withExceptions = AssertionError.class)
     void aStocksPositionAtItsOwnPriceIsRead() {
-        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity,price~A,THAMES,50,450", UnclearFilesTest::figure))
+        assertThat(read(
+                        RowKind.POSITIONS,
+                        "account,instrument,quantity,price~A,THAMES,50,450",
+                        UnclearFilesTest::figure))
                 .isEqualTo("50 THAMES");
     }
 
