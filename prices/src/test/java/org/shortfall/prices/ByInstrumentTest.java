@@ -334,8 +334,30 @@ class ByInstrumentTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {A, B, C})
+    @ValueSource(ints = {A, B})
     void onlyItsOwnFeedsMentionAtAnySiteVouchesForAnInstrument(int at) {
+        nameANewInstrumentOnlyAt(at);
+        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(NEW) < 55);
+        assertThat(worstAgeOfHeldMs).isLessThan(55);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "while only the far site has one instrument, every holder on its feed has that site's age",
+            withExceptions = AssertionError.class)
+    void soDoesTheFarSitesAtNoCostInAge() {
+        onlyItsOwnFeedsMentionAtAnySiteVouchesForAnInstrument(C);
+    }
+
+    /** The expected failure above would hide any other fault of that case. */
+    @Test
+    void theFarSitesMentionCostsAtMostARoundTrip() {
+        nameANewInstrumentOnlyAt(C);
+        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(NEW) < 55 + 35);
+        assertThat(worstAgeOfHeldMs).isLessThan(55 + 35);
+    }
+
+    private void nameANewInstrumentOnlyAt(int at) {
         shard.define(NEW, FakeFeed.stock("NEW", "main"), 0);
         tick(shard.site(at), "opra", "NEW", 5, 2_000);
         tick(shard.site(at), "main", "NEW.N", 6, 0);
@@ -349,10 +371,6 @@ class ByInstrumentTest {
                         .allMatch(site ->
                                 site.unmentioned.get(NEW) || site.marks.get(NEW).price() == 8));
         shard.time.runMs(150);
-        // If only the far site has the instrument, the feed goes by that site's watermark, and waits a round trip for
-        // the first.
-        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(NEW) < (at == C ? 90 : 55));
-        assertThat(worstAgeOfHeldMs).isLessThan(at == C ? 90 : 55);
     }
 
     @Test
