@@ -21,7 +21,7 @@ None was timed. They differ in what they get wrong.
 | Distrust any copy that lacks over 5% of the journal's ticks | Three vendors that conflate differently would each be distrusted, and every answer would be stale for good |
 | **Distrust such a copy only if a peer reports that its own is whole** | Chosen |
 
-The desk samples up to 256 marks of each epoch, and judges each once its own watermark is 30 ms past it. The cost does not grow with the book, and no
+The desk samples up to 256 marks of each epoch, and judges each once its own watermark is 30 ms past it and its epoch. The cost does not grow with the book, and no
 message is sent on an ordinary day. A distrusted copy is treated as a dead one, so the existing relay of watermarks does the rest.
 
 My first plan trusted a copy again after a clean window of samples. That is wrong: when the whole copy goes silent, the journal holds only this site's

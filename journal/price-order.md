@@ -13,7 +13,7 @@ order in which they were published. And it journaled a watermark first, and foun
 | A repeated or overtaken message | It is dropped |
 | A replay, or a copy that is behind the journal | It is withheld until the copy has caught up. By then most agree. The rest are put to the other sites |
 | An image after a gap or a restart | It is put to the other sites, and never replaces the journal's. If none knows, the mark is doubted |
-| An image with the next number | It is a correction, unless this site has seen that price replaced |
+| An image with the next number | It is a correction, unless this site has seen that price replaced and the feed had already passed that time |
 
 A site gives no watermark and no mention for a feed while it withholds a price of it. Prices are compared as the feed gave them, so the ledger tells the desk what a lowered mark was before its dividends.
 

@@ -6,6 +6,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.prices.FeedLosses.Sample;
 import org.shortfall.prices.PeerMessage.Copies;
+import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
 /**
@@ -19,7 +20,7 @@ final class CopyAudit {
     private static final int SAMPLES_OF_AN_EPOCH = 256;
     private static final long BETWEEN_REPORTS_NS = 25 * Durations.MS;
 
-    /** A tick counts as lost once the watermark is this far past it. Sites' handlers may also stamp one tick this far apart. */
+    /** A tick counts as lost once the watermark is this far past it and its epoch. Sites' handlers may also stamp one tick this far apart. */
     private static final long ALLOWANCE_NS = 30 * Durations.MS;
 
     private final DeskState desk;
@@ -45,7 +46,10 @@ final class CopyAudit {
     }
 
     /** Takes one mark at random from each stretch of the epoch, since a fixed stride could miss a pattern of ids. */
-    void committed(Marks marks) {
+    void committed(Epoch epoch, long nowNs) {
+        Marks marks = epoch.marks();
+        // A tick's own date may be long before it was published, as when its feed gives whole seconds.
+        long publishedByNs = Math.min(epoch.timeNs(), desk.time.bounds().latestAdmissibleNs(nowNs));
         LocalFeed[] byBit = new LocalFeed[Limits.MAX_FEEDS];
         desk.catalogue
                 .feeds()
@@ -56,7 +60,7 @@ final class CopyAudit {
             int bit = desk.catalogue.assignments.feedOf(marks.instrument(row));
             LocalFeed copy = bit == FeedAssignments.NO_FEED ? null : byBit[bit];
             if (copy != null) {
-                copy.losses.add(new Sample(marks.instrument(row), marks.price(row), marks.timeNs(row)));
+                copy.losses.add(new Sample(marks.instrument(row), marks.price(row), marks.timeNs(row), publishedByNs));
             }
         }
     }

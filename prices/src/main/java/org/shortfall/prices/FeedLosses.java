@@ -2,6 +2,8 @@ package org.shortfall.prices;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -10,7 +12,11 @@ import java.util.function.Predicate;
  * found lossy therefore stays so until the instruments that it lost have ticked in it again.
  */
 final class FeedLosses {
-    record Sample(int instrument, long price, long timeNs) {}
+    record Sample(int instrument, long price, long timeNs, long publishedByNs) {
+        boolean isDueBy(long coveredNs) {
+            return Math.max(timeNs, publishedByNs) <= coveredNs;
+        }
+    }
 
     /** The measure is over this many of the latest samples. */
     private static final int WINDOW = 512;
@@ -35,14 +41,18 @@ final class FeedLosses {
     private boolean isLossy;
     private boolean hasBegunAgain;
     private long lossyAtNs;
+    private List<Sample> firstLosses = List.of();
+
+    /** The losses went on after the first lost instruments had ticked again, so such ticks are no sign of a mended line. */
+    private boolean isIntermittent;
 
     boolean isLossy() {
         return isLossy;
     }
 
-    /** With no whole copy to bring the ticks that this one loses, a time without losses proves nothing. */
+    /** With no whole copy to bring the ticks that this one loses, nothing can show that intermittent losses have ended. */
     void wasUncompared(long nowNs) {
-        lossyAtNs = hasBegunAgain ? lossyAtNs : nowNs - 1;
+        lossyAtNs = isIntermittent && !hasBegunAgain ? nowNs - 1 : lossyAtNs;
     }
 
     /** The copy's sender has restarted, which is how an operator says that its line is mended. */
@@ -63,13 +73,23 @@ final class FeedLosses {
      * @param coveredNs the copy claims to have every tick up to this source time
      */
     void review(long coveredNs, Predicate<Sample> isLacking, long nowNs) {
-        while (!waiting.isEmpty() && waiting.element().timeNs <= coveredNs) {
+        boolean wasLossy = isLossy;
+        while (!waiting.isEmpty() && waiting.element().isDueBy(coveredNs)) {
             Sample sample = waiting.remove();
             count(sample, isLacking.test(sample), nowNs);
         }
-        if (isLossy && nowNs - lossyAtNs >= WHOLE_FOR_NS) {
-            isLossy = 2 * latestLosses.stream().filter(isLacking).count() > latestLosses.size();
+        if (isLossy && lossyAtNs == nowNs) {
+            firstLosses = wasLossy
+                    ? firstLosses
+                    : latestLosses.reversed().stream().limit(LOSSY_FROM).toList();
+            isIntermittent = !areMostLacking(firstLosses, isLacking);
+        } else if (isLossy && nowNs - lossyAtNs >= WHOLE_FOR_NS) {
+            isLossy = areMostLacking(latestLosses, isLacking);
         }
+    }
+
+    private static boolean areMostLacking(Collection<Sample> losses, Predicate<Sample> isLacking) {
+        return 2 * losses.stream().filter(isLacking).count() > losses.size();
     }
 
     private void count(Sample sample, boolean isLost, long nowNs) {

@@ -42,6 +42,7 @@ final class LocalFeed {
     private boolean inMessage;
     private boolean inImage;
     private long messageWatermarkNs;
+    private long previousWatermarkNs;
     private long watermarkNs = NEVER;
     private boolean followsBreak;
     private boolean followsImage;
@@ -95,6 +96,7 @@ final class LocalFeed {
         if (message.part() == 0) {
             followsBreak = message.image() && !isContinuedBy(message);
             followsImage = inImage;
+            previousWatermarkNs = messageWatermarkNs;
             if (message.sequence() <= sequence) {
                 losses.beginAgain();
             }
@@ -148,9 +150,21 @@ final class LocalFeed {
         return !followsBreak && !isReplaying();
     }
 
-    /** Such an image may come from another source than the ticks, such as a cache. */
-    boolean isImageAmongTicks() {
-        return inImage && !followsImage;
+    /**
+     * An image among ticks may come from another source than they do. But while a coarse time is still the present one, the
+     * feed often goes back to an earlier price of it, and an image that says so is simply the next tick.
+     */
+    boolean mayBeFromACache(long sourceNs) {
+        return inImage && !followsImage && previousWatermarkNs >= endOf(sourceNs);
+    }
+
+    /** The end of the longest period, of a power of ten up to a second, that this date may stand for. */
+    private static long endOf(long timeNs) {
+        long periodNs = Durations.SECOND;
+        while (periodNs > 1 && !Corrections.mayDate(timeNs - timeNs % periodNs, timeNs)) {
+            periodNs /= 10;
+        }
+        return timeNs - timeNs % periodNs + periodNs;
     }
 
     /** Whether an image may have brought the instrument's latest tick, so that the copy has not seen what led to it. */

@@ -116,7 +116,7 @@ final class Ties {
                 isWithheld = isIgnored && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs));
             } else {
                 boolean follows = hadStanding && !wasBroken && !(wasUnproven && isLate);
-                boolean mayBeOld = wasBroken || (wasUnproven && !follows) || feed.isImageAmongTicks();
+                boolean mayBeOld = wasBroken || (wasUnproven && !follows) || feed.mayBeFromACache(sourceNs);
                 isWithheld = isIgnored
                         || isFirstWord
                         || (wins

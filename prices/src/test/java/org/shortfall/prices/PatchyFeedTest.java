@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -135,6 +136,37 @@ class PatchyFeedTest {
         shard.time.runMs(3_000);
 
         assertThat(shard.site(A).holdersAgeMs(LOST)).isLessThan(100);
+    }
+
+    @Test
+    void copiesThatLoseInstrumentsInTurnAreNotTrustedAgainUnchecked() {
+        loseInTurn();
+        isPatchy = true;
+        shard.time.runMs(500);
+        far.dark = true;
+        shard.time.runMs(3_500);
+
+        assertThat(shard.site(A).holdersAgeMs(LOST)).isGreaterThan(Limits.FRESH_MS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "instruments that were silent and tick again are taken for a mended line, though losses may go on",
+            withExceptions = AssertionError.class)
+    void norIfTheirLossesComeAndGoOnlyOnceTheWholeCopyHasGone() {
+        isPatchy = true;
+        shard.time.runMs(500);
+        far.dark = true;
+        shard.time.runMs(500);
+        loseInTurn();
+        shard.time.runMs(3_000);
+
+        assertThat(shard.site(A).holdersAgeMs(LOST)).isGreaterThan(Limits.FRESH_MS);
+    }
+
+    /** In each 200 ms, the metro sites lose another quarter of the instruments. */
+    private void loseInTurn() {
+        isLost = (site, id) -> site != C && id % 4 == shard.time.nowNs / (200 * MS) % 4;
     }
 
     @Test

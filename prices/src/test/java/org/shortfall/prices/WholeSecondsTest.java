@@ -1,0 +1,180 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.prices.Durations.MS;
+import static org.shortfall.prices.Durations.SECOND;
+import static org.shortfall.prices.FakeShard.A;
+import static org.shortfall.prices.FakeShard.B;
+import static org.shortfall.prices.FakeShard.C;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedMessage.Ticks;
+
+/** A busy feed that dates its ticks in whole seconds, with a whole and truthful copy at each site. */
+class WholeSecondsTest {
+    private static final int INSTRUMENTS = 100;
+
+    private record Print(int id, long price, long publishedNs) {}
+
+    private final FakeShard shard = new FakeShard(1);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Print> prints = new ArrayList<>();
+    private final List<List<Print>> byInstrument = new ArrayList<>();
+    private final List<Copy> copies = new ArrayList<>();
+    private boolean isTrading = true;
+    private int staleReads;
+    private int wrongReads;
+
+    @BeforeEach
+    void startTrading() {
+        for (int id = 0; id < INSTRUMENTS; id++) {
+            shard.define(id, FakeFeed.stock("S" + id, "main"), 0);
+            byInstrument.add(new ArrayList<>());
+            print(id, 1_000);
+        }
+        shard.time.runMs(1_000);
+        shard.sites.forEach(site -> copies.add(new Copy(site)));
+        shard.time.runMs(1_000);
+        shard.time.every(MS, () -> {
+            int id = (int) (INSTRUMENTS * Math.pow(random.nextDouble(), 4));
+            if (isTrading) {
+                print(id, byInstrument.get(id).getLast().price + random.nextInt(-1, 2));
+            }
+        });
+        shard.time.every(7 * MS, () -> shard.sites.forEach(this::read));
+    }
+
+    @Test
+    void steadyCopiesKeepItFresh() {
+        assertFreshAndRightFor(4_000);
+    }
+
+    @Test
+    void laterCopiesKeepItFreshWhenTheEarliestSiteGoesDark() {
+        copies.get(B).lagNs = 40 * MS;
+        copies.get(C).lagNs = 40 * MS;
+        shard.time.runMs(3_500);
+        loseTheLeadersSite();
+        shard.time.runMs(300);
+        staleReads = 0;
+        assertFreshAndRightFor(5_000);
+    }
+
+    @Test
+    void anImageInSequenceMayGoBackToAnEarlierPriceOfThePresentSecond() {
+        isTrading = false;
+        shard.time.runMs(100);
+        print(0, 90);
+        shard.time.runMs(100);
+        // The other two handlers conflate the next two ticks, and so see no change.
+        copies.get(B).skipped = 2;
+        copies.get(C).skipped = 2;
+        print(0, 110);
+        shard.time.runMs(10);
+        print(0, 90);
+        copies.get(A).imageFrom = prints.size();
+        assertFreshAndRightFor(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a copy that is behind another, and not behind the journal's watermark, disputes the other's prices",
+            withExceptions = AssertionError.class)
+    void copiesThatOvertakeEachOtherKeepItFresh() {
+        shard.time.every(50 * MS, () -> copies.forEach(copy -> copy.lagNs = random.nextLong(50) * MS));
+        assertFreshAndRightFor(8_000);
+    }
+
+    private void loseTheLeadersSite() {
+        shard.site(A).dark = true;
+        shard.elect(B, 115);
+    }
+
+    private void assertFreshAndRightFor(int ms) {
+        shard.time.runMs(ms);
+        assertThat(wrongReads).as("fresh reads of an old price").isZero();
+        assertThat(staleReads).as("reads with a late feed or no price").isZero();
+    }
+
+    private void print(int id, long price) {
+        // A watermark of this very instant may have been sent already.
+        prints.add(new Print(id, price, shard.time.nowNs + 1));
+        byInstrument.get(id).add(prints.getLast());
+    }
+
+    /** Most of these ticks are late ones, which a read waits for, so those don't count as stale. */
+    private void read(FakeSite site) {
+        for (int id = 0; id < INSTRUMENTS && !site.dark; id++) {
+            if (site.unmentioned.get(id) || site.ageMs(0) > Limits.FRESH_MS) {
+                staleReads++;
+            } else if (site.holdersAgeMs(id) <= Limits.FRESH_MS
+                    && !wasLatelyTheLast(id, site.marks.get(id).price())) {
+                wrongReads++;
+            }
+        }
+    }
+
+    private boolean wasLatelyTheLast(int id, long price) {
+        for (Print print : byInstrument.get(id).reversed()) {
+            if (print.price == price || shard.time.nowNs - print.publishedNs > Timing.FRESH_NS) {
+                return print.price == price;
+            }
+        }
+        return false;
+    }
+
+    private final class Copy {
+        private final FakeSite site;
+        private final Map<Integer, Print> latest = new TreeMap<>();
+        private long lagNs;
+        private long reachedNs;
+        private long sequence;
+        private int next;
+        private int skipped;
+
+        /** The first message that covers so many prints is an image. */
+        private int imageFrom;
+
+        Copy(FakeSite site) {
+            this.site = site;
+            lagNs = (site.number == C ? 20 : 1 + site.number) * MS;
+            shard.time.every((3 + site.number) * MS, this::send);
+        }
+
+        private void send() {
+            reachedNs = Math.max(reachedNs, shard.time.nowNs - lagNs);
+            List<Print> news = new ArrayList<>();
+            for (; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {
+                latest.put(prints.get(next).id, prints.get(next));
+                if (skipped > 0) {
+                    skipped--;
+                } else {
+                    news.add(prints.get(next));
+                }
+            }
+            boolean isImage = next >= imageFrom;
+            Collection<Print> rows = isImage ? latest.values() : news;
+            Ticks ticks = new Ticks(
+                    rows.stream().mapToInt(Print::id).toArray(),
+                    List.of(),
+                    rows.stream().mapToLong(Print::price).toArray(),
+                    rows.stream()
+                            .mapToLong(row -> row.publishedNs / SECOND * SECOND)
+                            .toArray());
+            site.publish(FeedMessage.whole("main", ++sequence, isImage, reachedNs, ticks));
+            imageFrom = isImage ? Integer.MAX_VALUE : imageFrom;
+        }
+    }
+}
