@@ -58,12 +58,12 @@ class StatedInputsTest {
 
         load("positions", "account,instrument,quantity\nFILED,OAK,200\nCLASH,ELM,2", "--as-of", AS_OF, "--complete");
         assertThat(causes("FILED")).isEmpty();
-        assertThat(causes("CLASH")).containsExactly(Reason.Cause.HALF_LOADED);
+        assertThat(causes("CLASH")).containsExactly(Reason.Cause.HALF_LOADED, Reason.Cause.UNBOOKED_OPENING);
         assertThat(causes("CASH")).containsExactly(Reason.Cause.HALF_LOADED);
 
         load("accounts", "account,complete\nCASH,yes\nCLASH,no");
         assertThat(causes("CASH")).isEmpty();
-        assertThat(causes("CLASH")).containsExactly(Reason.Cause.HALF_LOADED);
+        assertThat(causes("CLASH")).containsExactly(Reason.Cause.HALF_LOADED, Reason.Cause.UNBOOKED_OPENING);
     }
 
     @Test
