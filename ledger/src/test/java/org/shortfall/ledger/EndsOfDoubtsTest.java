@@ -171,6 +171,8 @@ class EndsOfDoubtsTest {
                 .isEqualTo(CONFLICT);
         desk.rig.apply(new AccountChange("B", null, BigDecimal.ZERO), LoadNotice.endOfOpening("B"));
         assertThat(causes("B")).containsExactly(HALF_LOADED);
+        agree("B", false);
+        assertThat(causes("B")).as("after a statement of positions only").containsExactly(HALF_LOADED);
         agree("B");
         assertThat(causes("B")).isEmpty();
     }
@@ -228,9 +230,13 @@ class EndsOfDoubtsTest {
     }
 
     private void agree(String account) {
-        desk.send(new CutOff(account, 500 * SECOND, true));
+        agree(account, true);
+    }
+
+    private void agree(String account, boolean withCash) {
+        desk.send(new CutOff(account, 500 * SECOND, withCash));
         assertThat(desk.send(new StatementAdjustment(
-                        account, 500 * SECOND, position(), 1, 0, true, List.of(), List.of(), "ann", "it agrees")))
+                        account, 500 * SECOND, position(), position(), 0, true, List.of(), List.of(), "ann", "it agrees")))
                 .isEqualTo(SAVED);
     }
 

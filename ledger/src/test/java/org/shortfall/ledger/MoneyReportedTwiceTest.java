@@ -12,7 +12,10 @@ import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
 import static org.shortfall.model.Reason.Cause.DIVIDEND_IN_OPENING;
 import static org.shortfall.model.Reason.Cause.DIVIDEND_ON_STATED_SHARES;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -146,6 +149,55 @@ class MoneyReportedTwiceTest {
         assertThat(causes()).isEqualTo(isFlagged ? List.of(DIVIDEND_ON_STATED_SHARES) : List.of());
         assertThat(reconcile(100, 0)).isZero();
         assertThat(causes()).isEmpty();
+    }
+
+    /** Allocation stands for the work, as a busy machine does not change it. */
+    @Test
+    void aCashBreakDoesNotWorkOutEveryPayDateAgain() {
+        for (int i = 0; i < 2000; i++) {
+            desk.rig.apply(
+                    stock("S" + i, 60),
+                    new Dividend("d", ++sequence, "S" + i, ONE, 20 * HOUR).asRegular().payableAt(100 * HOUR));
+        }
+        List<StatementAdjustment> breaks = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            String name = "A" + i;
+            desk.rig.apply(CutOff.ofOpening(name, HOUR), account(name, 0), new OpeningPosition(name, "", "X", 1), new CutOff(name, 50 * HOUR, true));
+            List<OfCash> lines = List.of(new OfCash("USD", BigDecimal.ONE));
+            breaks.add(new StatementAdjustment(
+                    name, 50 * HOUR, Integer.MAX_VALUE, 1, 0, true, List.of(), lines, "ann", "interest"));
+        }
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        breaks.forEach(desk::send);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / breaks.size()).isLessThan(300_000);
+        assertThat(desk.causesAfterRestart("A99")).containsExactly(DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cash break's doubt names only the last dividend to be paid, and ends if that is taken back",
+            withExceptions = AssertionError.class)
+    void aCashBreaksDoubtOutlastsTheTakeBackOfAnotherDividend() {
+        open(1, 0, 0);
+        desk.rig.apply(
+                stock("Y", 60),
+                new Dividend("e", 1, "Y", ONE, 20 * HOUR).asRegular().payableAt(100 * HOUR),
+                dividend(1).payableAt(200 * HOUR));
+        reconcile(40, -100);
+        desk.send(dividend(-1));
+        reconcile(41, -100);
+        assertThat(causes()).contains(DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an opening's shares are taken to have earned a dividend, though they came after its ex time",
+            withExceptions = AssertionError.class)
+    void sharesBoughtBetweenAnExTimeAndTheOpeningEarnNothing() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 0, 100);
+        assertThat(reconcile(50, 0)).isZero();
     }
 
     @Test

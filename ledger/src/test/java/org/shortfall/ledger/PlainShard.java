@@ -256,7 +256,7 @@ public final class PlainShard {
                 .map(name -> Reason.of(Reason.Cause.HALF_LOADED)
                         .withInput("a row of its opening")
                         .withDetail("it was not booked, most lately for " + name
-                                + ": load a refused row again, or reconcile the account"));
+                                + ": load a refused row again, or reconcile the account with its cash"));
     }
 
     private Outcome opening(OpeningPosition o) {

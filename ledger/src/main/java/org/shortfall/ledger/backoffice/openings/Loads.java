@@ -132,7 +132,6 @@ public final class Loads {
     /** A statement of the whole account makes up for every load that was interrupted, and ends its opening. */
     public void end(int account) {
         var _ = state.openingStages.end(account);
-        state.unbookedRows.end(account);
         end(account, _ -> true);
     }
 

@@ -19,7 +19,7 @@ import org.shortfall.protocol.Records;
 
 /**
  * Flags an account whose opening has a row that the shard did not book, whatever ends that opening. A refused row is awaited. After a
- * conflict only a statement can say what is right. The conflicts that an account's book finds are noted there.
+ * conflict only a statement with cash can say what is right. The conflicts that an account's book finds are noted there.
  */
 public final class UnbookedRows {
     // Any other row is known by its book and its instrument's name.
@@ -97,7 +97,7 @@ public final class UnbookedRows {
         }
     }
 
-    void end(int account) {
+    public void end(int account) {
         awaited.remove(account);
         state.doubts.end(account, LACKS_A_ROW.cause(), LACKS_A_ROW.input());
     }

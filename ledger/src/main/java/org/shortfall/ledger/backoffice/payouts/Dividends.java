@@ -69,6 +69,11 @@ public final class Dividends implements Section {
 
     private @Nullable PayDates payDates;
 
+    private record Payable(Accrual accrual, long paidNs) {}
+
+    /** Each cash break of a statement asks for it. It is dropped with {@code payDates}. */
+    private @Nullable List<Payable> byPayTime;
+
     /** The longest time from an ex time that has passed to its pay time. */
     private long longestWaitNs;
 
@@ -225,6 +230,7 @@ public final class Dividends implements Section {
     private void paidChanged(Entry entry) {
         frozenByInstrument.remove(entry.instrument);
         payDates = null;
+        byPayTime = null;
         longestWaitNs = Math.max(longestWaitNs, entry.dividend.payTimeNs() - entry.dividend.exTimeNs());
     }
 
@@ -321,12 +327,20 @@ public final class Dividends implements Section {
         return totalsOf(instrument).latestNs();
     }
 
-    /** Those with an ex time after the first time and up to the second, latest first. */
-    public Stream<Accrual> wentExBetween(long afterNs, long untilNs) {
-        return paid.descendingSet().stream()
-                .map(entry -> new Accrual(entry.dividend.exTimeNs(), entry.instrument))
-                .dropWhile(each -> each.exTimeNs() > untilNs)
-                .takeWhile(each -> each.exTimeNs() > afterNs);
+    /** Those that went ex after the first time and may be unpaid at the second. The last to be paid comes first. */
+    public Stream<Accrual> unpaid(long afterNs, long cutOffNs) {
+        if (byPayTime == null) {
+            PayDates dates = payDates();
+            byPayTime = paid.descendingSet().stream()
+                    .map(entry -> new Accrual(entry.dividend.exTimeNs(), entry.instrument))
+                    .map(accrual -> new Payable(accrual, dates.paidNs(accrual)))
+                    .sorted(Comparator.comparingLong(Payable::paidNs).reversed())
+                    .toList();
+        }
+        return byPayTime.stream()
+                .takeWhile(each -> each.paidNs > cutOffNs)
+                .map(Payable::accrual)
+                .filter(each -> each.exTimeNs() > afterNs && each.exTimeNs() <= cutOffNs);
     }
 
     /** It holds only until the next is paid. */

@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import java.util.Comparator;
-import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
@@ -19,16 +17,14 @@ public record HiddenShares(Sections state) {
         if (!applies() || cutOffNs <= shown.openedNs()) {
             return;
         }
-        PayDates payDates = state.dividends.payDates();
         // An opening's cash may have the dividend of shares that were sold before it, which its first statement takes
         // out.
         long afterNs =
                 shown.checkedNs() > shown.openedNs() ? shown.checkedNs() : shown.openedNs() - state.dividends.keptNs();
         state.dividends
-                .wentExBetween(afterNs, cutOffNs)
+                .unpaid(afterNs, cutOffNs)
                 .filter(dividend -> currencyOf(dividend) == currency)
-                .max(Comparator.comparingLong(payDates::paidNs))
-                .filter(dividend -> payDates.mayBeUnpaidAt(dividend, cutOffNs))
+                .findFirst()
                 .ifPresent(dividend ->
                         state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, dividend));
     }

@@ -218,6 +218,9 @@ public final class Statements {
         if (adjustment.last()) {
             state.doubts.end(account, HALF_ADJUSTED.cause(), HALF_ADJUSTED.input());
             state.loads.end(account);
+            if (closed.coversCash(closed.tradesNs())) {
+                state.unbookedRows.end(account);
+            }
             state.newAccounts.stopWaiting(account);
             state.undated.reconciled(account, closed, adjustment);
             new StatedTrades(state).reconciled(account, closed);
