@@ -14,7 +14,14 @@ Under version 7 it matches once, by a stored identity, and flags where a candida
 - **Looking at every date for each charged fill** would cost six probes for each order. A bit for each account and source says that there is no total to find.
 - **Refusing a trade near a dropped date** would drop live money, so it is booked and flagged.
 
+## The check
+
+`AnyOrderTest` at first excused every flag and figure of an account that opened after an ex time. Now `DividendDoubts` works out which of the two flags are due, and for which dividends.
+The manual's order must raise exactly those, and the figures are still compared. The test's statements used to include the unpaid dividends from before an opening, and now lack them, as a custodian's do.
+
 ## Not fixed
 
+- Shares that came between an ex time and their account's opening are paid the dividend from the first statement until the pay date. The account is flagged meanwhile. Version 6 had this figure right.
+- A cash break's doubt names only the last dividend to be paid. If that is taken back, the next statement ends the doubt, though others are unpaid.
 - Shares that were sold between an ex time and their account's opening appear in no input. Flagging that would flag every account that ever opens.
 - A spread's missing or unmarked leg still flags nothing. A fill with no charges leaves no record of its order, so the check needs a write for each fill, or a timed match by figures. Neither was tried.

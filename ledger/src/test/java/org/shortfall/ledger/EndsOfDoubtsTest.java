@@ -236,7 +236,16 @@ class EndsOfDoubtsTest {
     private void agree(String account, boolean withCash) {
         desk.send(new CutOff(account, 500 * SECOND, withCash));
         assertThat(desk.send(new StatementAdjustment(
-                        account, 500 * SECOND, position(), position(), 0, true, List.of(), List.of(), "ann", "it agrees")))
+                        account,
+                        500 * SECOND,
+                        position(),
+                        position(),
+                        0,
+                        true,
+                        List.of(),
+                        List.of(),
+                        "ann",
+                        "it agrees")))
                 .isEqualTo(SAVED);
     }
 

@@ -157,12 +157,18 @@ class MoneyReportedTwiceTest {
         for (int i = 0; i < 2000; i++) {
             desk.rig.apply(
                     stock("S" + i, 60),
-                    new Dividend("d", ++sequence, "S" + i, ONE, 20 * HOUR).asRegular().payableAt(100 * HOUR));
+                    new Dividend("d", ++sequence, "S" + i, ONE, 20 * HOUR)
+                            .asRegular()
+                            .payableAt(100 * HOUR));
         }
         List<StatementAdjustment> breaks = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             String name = "A" + i;
-            desk.rig.apply(CutOff.ofOpening(name, HOUR), account(name, 0), new OpeningPosition(name, "", "X", 1), new CutOff(name, 50 * HOUR, true));
+            desk.rig.apply(
+                    CutOff.ofOpening(name, HOUR),
+                    account(name, 0),
+                    new OpeningPosition(name, "", "X", 1),
+                    new CutOff(name, 50 * HOUR, true));
             List<OfCash> lines = List.of(new OfCash("USD", BigDecimal.ONE));
             breaks.add(new StatementAdjustment(
                     name, 50 * HOUR, Integer.MAX_VALUE, 1, 0, true, List.of(), lines, "ann", "interest"));
@@ -170,7 +176,8 @@ class MoneyReportedTwiceTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long before = threads.getCurrentThreadAllocatedBytes();
         breaks.forEach(desk::send);
-        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / breaks.size()).isLessThan(300_000);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / breaks.size())
+                .isLessThan(300_000);
         assertThat(desk.causesAfterRestart("A99")).containsExactly(DIVIDEND_ON_STATED_SHARES);
     }
 

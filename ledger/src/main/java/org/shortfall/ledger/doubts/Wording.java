@@ -100,7 +100,8 @@ public enum Wording {
     LOAD_AGAIN("if it was interrupted, run it again"),
     OPENING_NOT_ENDED(
             "when all its cash and positions are in, end its opening with load --complete, with complete: true by HTTP, or with LoadNotice.endOfOpening in Java"),
-    ROW_NOT_BOOKED("it was not booked, most lately for %s: load a refused row again, or reconcile the account with its cash"),
+    ROW_NOT_BOOKED(
+            "it was not booked, most lately for %s: load a refused row again, or reconcile the account with its cash"),
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
     OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),

@@ -119,7 +119,7 @@ final class Author {
             Row row = numbered("cash", "bank").with("account", account, "amount", cents(cash.get(Firm.EURO)));
             send("euros", Way.LOAD, account, row.with("currency", Firm.EURO));
         }
-        happen(then -> then.account(account).dividends.clear());
+        happen(then -> then.opened(account, opening.time()));
     }
 
     private void trade(Event.Trade trade) {
@@ -232,15 +232,24 @@ final class Author {
         return isLeft;
     }
 
+    boolean isAmendedAcross(String account, int time) {
+        return all(Event.Amendment.class)
+                .filter(amendment -> amendment.tradeTime() < time && amendment.time() > time)
+                .map(amendment -> deals.get(amendment.tradeTime()))
+                .anyMatch(deal -> deal != null && deal.trade.account().equals(account));
+    }
+
     private void state(String account) {
         if (!opened.contains(account)) {
             return;
         }
         List<Row> rows = new ArrayList<>(positions(account));
         Map<String, BigDecimal> cash = balances(account);
-        model.account(account).dividends.stream()
-                .filter(dividend -> dividend.until() > now)
-                .forEach(dividend -> cash.merge(dividend.currency(), dividend.amount(), BigDecimal::subtract));
+        Model.Account own = model.account(account);
+        model.dividends.stream()
+                .filter(dividend -> dividend.paidAt > now && dividend.earned.containsKey(own))
+                .forEach(dividend ->
+                        cash.merge(dividend.stock.currency, dividend.earned.get(own), BigDecimal::subtract));
         cash.forEach((currency, amount) -> {
             if (amount.signum() != 0 || currency.equals(Model.USD)) {
                 rows.add(Row.of("balance", "currency", currency, "amount", cents(amount)));
@@ -328,7 +337,7 @@ final class Author {
         }
         others.add(amount);
         int paidAt = dividend.time() + dividend.paidAfterDays() * When.DAY;
-        happen(then -> then.dividend(stock.id, amount, paidAt));
+        happen(then -> then.dividend(stock.id, amount, dividend.time(), paidAt));
         Row row = numbered("dividends", "actions").with("instrument", stock.name, "amount", amount, "ex_time", time());
         announce(
                 "dividend",

@@ -30,8 +30,12 @@ record Call(String key, int time, int due, Way way, String account, List<Row> ro
         return rows.getFirst().kind().equals("prices");
     }
 
+    boolean isTrade() {
+        return way == Way.LOAD && key.endsWith(" trade");
+    }
+
     boolean isTradeOrCash() {
-        return way == Way.LOAD && (key.endsWith(" trade") || key.endsWith(" cash"));
+        return isTrade() || (way == Way.LOAD && key.endsWith(" cash"));
     }
 
     @Override

@@ -12,10 +12,12 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The manual's rules for inputs that come once each, in the order of their own times. It uses nothing of the product, and has no
@@ -96,10 +98,26 @@ final class Model {
 
     record Unpaid(String currency, BigDecimal amount, int until) {}
 
+    static final class Dividend {
+        final Map<Account, BigDecimal> earned = new HashMap<>();
+        Instrument stock;
+        int time;
+        int paidAt;
+
+        /** For each share as it is now. */
+        BigDecimal amount;
+    }
+
     static final class Account {
         final Map<Holding, BigDecimal> holdings = new LinkedHashMap<>();
         final Map<String, BigDecimal> cash = new TreeMap<>(Map.of(USD, ZERO));
         final List<Unpaid> dividends = new ArrayList<>();
+
+        /** Those that were unpaid when it opened with their stocks. */
+        final List<Dividend> openedWith = new ArrayList<>();
+
+        /** For each that was unpaid then, what its opening's quantity would have earned, less what it did earn. */
+        final Map<Dividend, BigDecimal> misjudged = new HashMap<>();
 
         void credit(String currency, BigDecimal amount) {
             cash.merge(currency, amount, BigDecimal::add);
@@ -125,6 +143,7 @@ final class Model {
 
     final Map<String, Instrument> instruments = new LinkedHashMap<>();
     final Map<String, Account> accounts = new TreeMap<>();
+    final List<Dividend> dividends = new ArrayList<>();
 
     Instrument instrument(String id) {
         return instruments.get(id);
@@ -149,6 +168,10 @@ final class Model {
 
     void split(String stock, BigDecimal newShares, BigDecimal oldShares) {
         convert(instrument(stock), newShares, oldShares);
+        dividends.stream()
+                .filter(dividend -> dividend.stock == instrument(stock))
+                .forEach(dividend ->
+                        dividend.amount = dividend.amount.multiply(oldShares).divide(newShares, 16, HALF_EVEN));
         for (Instrument option : optionsOn(stock)) {
             if (newShares.remainder(oldShares).signum() == 0) {
                 convert(option, newShares, oldShares);
@@ -186,12 +209,32 @@ final class Model {
         option.nameByTerms();
     }
 
-    void dividend(String id, BigDecimal amount, int paidAt) {
+    void dividend(String id, BigDecimal amount, int time, int paidAt) {
         Instrument stock = instrument(id);
+        Dividend dividend = new Dividend();
+        dividend.stock = stock;
+        dividend.time = time;
+        dividend.paidAt = paidAt;
+        dividend.amount = amount;
+        dividends.add(dividend);
         stock.mark = stock.mark.subtract(amount);
         forEachLot(stock, (account, _, quantity) -> {
             account.credit(stock.currency, stock.value(quantity, amount));
             account.dividends.add(new Unpaid(stock.currency, stock.value(quantity, amount), paidAt));
+            dividend.earned.merge(account, stock.value(quantity, amount), BigDecimal::add);
+        });
+    }
+
+    /** Its opening's cash has every dividend so far, so no bank reports their payments. */
+    void opened(String name, int time) {
+        Account account = account(name);
+        account.dividends.clear();
+        dividends.stream().filter(dividend -> dividend.paidAt > time).forEach(dividend -> {
+            if (account.holdings.keySet().stream().anyMatch(holding -> holding.instrument == dividend.stock)) {
+                account.openedWith.add(dividend);
+            }
+            BigDecimal assumed = dividend.stock.value(account.net(dividend.stock), dividend.amount);
+            account.misjudged.put(dividend, assumed.subtract(dividend.earned.getOrDefault(account, ZERO)));
         });
     }
 
@@ -234,10 +277,15 @@ final class Model {
     }
 
     /** It pairs no options, so it gives no requirement for an account that holds any. */
-    Figures figures(String name) {
+    Figures figures(String name, Predicate<Dividend> isMisjudged) {
         Account account = account(name);
+        Map<String, BigDecimal> cash = new TreeMap<>(account.cash);
+        account.misjudged.keySet().stream()
+                .filter(isMisjudged)
+                .forEach(dividend ->
+                        cash.merge(dividend.stock.currency, account.misjudged.get(dividend), BigDecimal::add));
         Map<String, BigDecimal> positions = new TreeMap<>();
-        Map<String, BigDecimal> worth = new TreeMap<>(account.cash);
+        Map<String, BigDecimal> worth = new TreeMap<>(cash);
         account.holdings.forEach((holding, quantity) -> {
             Instrument held = holding.instrument;
             positions.put(Figures.position(holding.book, held.name), quantity);
@@ -255,10 +303,7 @@ final class Model {
         }
         boolean hasOptions = account.holdings.keySet().stream().anyMatch(holding -> holding.instrument.isOption());
         return new Figures(
-                positions,
-                account.cash,
-                equity.setScale(2, FLOOR),
-                hasOptions ? null : requirement.setScale(2, CEILING));
+                positions, cash, equity.setScale(2, FLOOR), hasOptions ? null : requirement.setScale(2, CEILING));
     }
 
     private BigDecimal inDollars(String currency, BigDecimal amount) {

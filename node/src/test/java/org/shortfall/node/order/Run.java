@@ -31,6 +31,9 @@ final class Run {
     /** The refusal says why one of the account's own inputs never got in, or is null. */
     record Ending(Figures figures, Margin margin, String refusal) {}
 
+    /** A statement that was applied, with the currencies in which it had a break. */
+    record Booked(String account, int time, Set<String> cashBreaks) {}
+
     private record Step(int time, Runnable action) {}
 
     final Week week;
@@ -41,6 +44,10 @@ final class Run {
     /** The calls of which no copy got in, with the cause. */
     final Map<Call, String> refused = new HashMap<>();
 
+    /** The accounts that have had a trade lost, a break in a holding, or an input dismissed. */
+    final Set<String> withStatedShares = new HashSet<>();
+
+    private final List<Booked> statements = new ArrayList<>();
     private final TwoShards cluster = new TwoShards();
     private final Set<Call> taken = new HashSet<>();
     private final List<Call> unanswered = new ArrayList<>();
@@ -52,6 +59,9 @@ final class Run {
         author.calls.stream()
                 .filter(call -> call.isTradeOrCash() && week.arrivalsOf(call).isEmpty())
                 .forEach(call -> author.lastUnreported.merge(call.account(), call.time(), Math::max));
+        author.calls.stream()
+                .filter(call -> call.isTrade() && week.arrivalsOf(call).isEmpty())
+                .forEach(call -> withStatedShares.add(call.account()));
         advance(0, true);
         author.setup.forEach(row -> cluster.submit(read(row)).requireNotRefused());
         List<Step> steps = new ArrayList<>();
@@ -86,6 +96,12 @@ final class Run {
         }
     }
 
+    List<Booked> statementsOf(String account) {
+        return statements.stream()
+                .filter(booked -> booked.account.equals(account))
+                .toList();
+    }
+
     /** A true statement adds nothing unless a report was lost, so only then does its refusal explain anything. */
     private String refusalOf(String account) {
         int lostAt = author.lastUnreported.getOrDefault(account, Integer.MAX_VALUE);
@@ -113,6 +129,7 @@ final class Run {
                     && held.input() instanceof Input.ForAccount own) {
                 cluster.submit(new Dismissal(own.account(), held.position(), "kim", "the statement has it"))
                         .requireNotRefused();
+                withStatedShares.add(own.account());
                 note("dismiss " + held.reason().input());
             }
         }
@@ -224,6 +241,16 @@ final class Run {
         List<Break> breaks = new Reconciler(cluster.client())
                 .apply(statement, When.instant(call.time()), "kim", "the day's statement")
                 .value();
+        if (breaks.stream().anyMatch(found -> !found.instrument().isEmpty())) {
+            withStatedShares.add(call.account());
+        }
+        statements.add(new Booked(
+                call.account(),
+                call.time(),
+                breaks.stream()
+                        .filter(found -> found.instrument().isEmpty())
+                        .map(Break::currency)
+                        .collect(Collectors.toSet())));
         return breaks.stream()
                 .map(found -> "%s%s %s%s%s"
                         .formatted(

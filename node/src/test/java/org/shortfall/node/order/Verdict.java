@@ -11,7 +11,7 @@ record Verdict(String account, Kind kind, String why) {
         RIGHT,
         FLAGGED,
         REFUSED,
-        /** Its figures are wrong, and it has no excuse. */
+        /** Its figures are wrong, and it has no excuse, or it lacks a flag that is due. */
         WRONG,
         /** It was flagged, or an input was refused, in the manual's order. */
         NOISY,
@@ -41,67 +41,51 @@ record Verdict(String account, Kind kind, String why) {
         return new Verdict("", Kind.THROWN, cause + " at " + cause.getStackTrace()[0]);
     }
 
-    /** Whether the week's inputs leave this in doubt in any order. The figures must be right all the same. */
-    private static boolean isDue(Week week, String account, Reason reason) {
-        return switch (reason.cause()) {
-            case BUST_AFTER_STATEMENT -> week.has(Week.Trait.UNDATED_AMENDMENTS);
-
-            case DIVIDEND_ON_STATED_SHARES -> week.events().stream().anyMatch(event -> isNeverSent(event, account));
-            default -> false;
-        };
-    }
-
-    /** No input says whether such an account is owed the dividend, so no order of them can spare it a flag. */
-    private static boolean opensExDividend(Week week, String account) {
-        return week.events().stream()
-                .anyMatch(event -> event instanceof Event.Opening opening
-                        && opening.account().equals(account)
-                        && week.events().stream()
-                                .anyMatch(other -> other instanceof Event.Dividend dividend
-                                        && dividend.time() <= opening.time()
-                                        && mayHold(week, opening, dividend.stock())));
-    }
-
-    private static boolean mayHold(Week week, Event.Opening opening, String stock) {
-        return opening.positions().containsKey(stock)
-                || week.events().stream()
-                        .anyMatch(event -> event instanceof Event.Trade trade
-                                && trade.time() <= opening.time()
-                                && trade.account().equals(opening.account())
-                                && trade.instrument().equals(stock));
-    }
-
-    private static boolean isNeverSent(Event event, String account) {
-        return switch (event) {
-            case Event.Cash cash ->
-                cash.route() == Event.Route.STATEMENT && cash.account().equals(account);
-            case Event.Trade trade ->
-                trade.route() == Event.Route.STATEMENT && trade.account().equals(account);
-            default -> false;
-        };
-    }
-
+    /**
+     * An amendment with no time, or after a break, must flag an account whose statement has its trade, and an account must have exactly the
+     * {@link DividendDoubts} that are due. The figures are compared all the same.
+     */
     static List<Verdict> inManualOrder(Run run) {
-
+        BiPredicate<String, Reason> isDue = (account, reason) -> DividendDoubts.isOne(reason)
+                || (reason.cause() == Reason.Cause.BUST_AFTER_STATEMENT
+                        && (run.week.has(Week.Trait.UNDATED_AMENDMENTS)
+                                || new DividendDoubts(run, account).breakPrecedesAnAmendment()));
         List<Verdict> verdicts = new ArrayList<>();
-        for (Verdict verdict : of(run, run, (account, reason) -> isDue(run.week, account, reason))) {
-            boolean isExcused = (verdict.kind == Kind.FLAGGED && !opensExDividend(run.week, verdict.account))
-                    || verdict.kind == Kind.REFUSED;
-            verdicts.add(isExcused ? new Verdict(verdict.account, Kind.NOISY, verdict.why) : verdict);
+        for (Verdict verdict : of(run, run, isDue)) {
+            boolean isExcused = verdict.kind == Kind.FLAGGED || verdict.kind == Kind.REFUSED;
+            verdicts.add(
+                    isExcused
+                            ? new Verdict(verdict.account, Kind.NOISY, verdict.why)
+                            : verdict.requiringDueDoubts(run));
         }
         run.refused.values().stream().sorted().forEach(cause -> verdicts.add(new Verdict("", Kind.NOISY, cause)));
         return verdicts;
     }
 
+    private Verdict requiringDueDoubts(Run run) {
+        DividendDoubts doubts = new DividendDoubts(run, account);
+        return kind.fails() || doubts.raised().equals(doubts.due())
+                ? this
+                : new Verdict(
+                        account,
+                        doubts.raised().containsAll(doubts.due()) ? Kind.NOISY : Kind.WRONG,
+                        "its doubts are %s, not %s".formatted(doubts.raised(), doubts.due()));
+    }
+
+    /** A doubt about a dividend excuses only an account whose shares may have come by a statement. */
     static List<Verdict> of(Run run, Run inOrder) {
-        return of(run, inOrder, (_, _) -> false);
+        return of(run, inOrder, (account, reason) -> switch (reason.cause()) {
+            case DIVIDEND_IN_OPENING -> true;
+            case DIVIDEND_ON_STATED_SHARES -> !run.withStatedShares.contains(account);
+            default -> false;
+        });
     }
 
     /** Where the model gives no requirement, it must be that of the run in the manual's order. */
     private static List<Verdict> of(Run run, Run inOrder, BiPredicate<String, Reason> excusesNothing) {
         List<Verdict> verdicts = new ArrayList<>();
         run.endings.forEach((account, ending) -> {
-            Figures right = run.author.model.figures(account);
+            Figures right = new DividendDoubts(run, account).figures();
             if (right.requirement() == null) {
                 right = right.withRequirement(
                         inOrder.endings.get(account).figures().requirement());
