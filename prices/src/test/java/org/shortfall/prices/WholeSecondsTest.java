@@ -97,6 +97,16 @@ class WholeSecondsTest {
         assertFreshAndRightFor(8_000);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "sites date different selections of the ticks differently, and each dispute waits for the dark one",
+            withExceptions = AssertionError.class)
+    void handlersThatConflateWithoutDatingKeepItFreshWithASiteDark() {
+        copies.forEach(copy -> copy.conflates = true);
+        shard.site(C).dark = true;
+        assertFreshAndRightFor(4_000);
+    }
+
     private void loseTheLeadersSite() {
         shard.site(A).dark = true;
         shard.elect(B, 115);
@@ -143,6 +153,7 @@ class WholeSecondsTest {
         private long sequence;
         private int next;
         private int skipped;
+        private boolean conflates;
 
         /** The first message that covers so many prints is an image. */
         private int imageFrom;
@@ -164,6 +175,7 @@ class WholeSecondsTest {
                     news.add(prints.get(next));
                 }
             }
+            news.removeIf(print -> conflates && !print.equals(latest.get(print.id)));
             boolean isImage = next >= imageFrom;
             Collection<Print> rows = isImage ? latest.values() : news;
             Ticks ticks = new Ticks(
