@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
@@ -261,6 +262,33 @@ class DatedNamesTest {
         firm.assertUnflagged("A", "ELM", 100, -2000);
         firm.save(new Expiry("ELM", price("20")));
         firm.assertUnflagged("A", "ELM", 0, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 10", "2, 0", "2, 10"})
+    void aTargetsAliasThatIsLoadedAgainStaysTheTargets(int ratio, long effectiveS) {
+        firm.stocks(80 / ratio, "TGT");
+        firm.stocks(80, "BUY");
+        Alias alias = new Alias("TGT", "TGT.N", effectiveS * SECOND);
+        firm.save(alias);
+        if (ratio != 1) {
+            firm.save(split(1, "TGT", 1, ratio, 100));
+        }
+        firm.save(merger("TGT", "BUY", 100));
+
+        assertThat(desk.send(alias)).isEqualTo(DUPLICATE);
+        assertThat(desk.tick("TGT.N", "70", 150)).isEqualTo(REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail("A split does not keep the name that it came under")
+    void aSplitUnderAStocksNewSymbolIsNotDoubtedWhenItsOldTickerIsReused() {
+        firm.stocks(30, "ELM", "LISTING");
+        desk.fill("A", "ELM", 100, "30", 5);
+
+        firm.save(rename("ELM", "OAK", 100), split(1, "OAK", 2, 1, 900_000), rename("LISTING", "ELM", 200));
+
+        assertThat(firm.flags("A")).isEmpty();
     }
 
     private void reuse(long price) {

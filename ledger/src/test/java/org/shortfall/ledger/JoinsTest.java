@@ -263,6 +263,35 @@ class JoinsTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, true", "350, false"})
+    void anOptionOnTheNewNameOwesTermsForALaterSplitUnderTheOld(long definedS, boolean owes) {
+        firm.stocks(50, "OLD", "NEW");
+        firm.save(
+                Rows.terms("CALL kind=call underlying=NEW strike=50 price=5 expiry=1971-01-15 stated_at=" + definedS));
+        desk.fill("A", "CALL", -1, "5", definedS + 10);
+        firm.save(split(1, "OLD", 5, 4, 300));
+        desk.tick("NEW", "40", 400);
+
+        firm.save(RENAME);
+        firm.restart();
+
+        if (owes) {
+            assertThat(firm.flags("A")).containsExactly(Reason.Cause.UNADJUSTED_OPTION);
+            firm.save(ContractDesk.adjustment("CALL", "CALL1", "40", "125", 300, 500));
+        }
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("A join forgets the identity of a dividend's second copy")
+    void aDividendThatWasSavedUnderBothNamesIsADuplicateAfterTheJoin() {
+        firm.stocks(50, "OLD", "NEW");
+        firm.save(dividend(1, "OLD", 200), dividend(2, "NEW", 200), RENAME);
+
+        assertThat(desk.send(dividend(2, "NEW", 200))).isEqualTo(Outcome.DUPLICATE);
+    }
+
     @Test
     void anAdjustedContractsOwnTermIsNotLostInSilence() {
         firm.stocks(90, "X");

@@ -9,12 +9,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.OsiNames;
@@ -34,6 +36,7 @@ class OsiNamesTest {
         "Z, Z-KO-40, underlying=KO, false",
         "KO, C-KO-40, underlying=KO, true",
         "HEI, HEI.A-P40, underlying=HEI.A, false",
+        "AAPL, AAPL-P40, underlying=AAPL.OQ, true",
         "KO, KO-P40, underlying=KO deliverable=50, false",
         "KO, KO-P40, underlying=KO multiplier=150, false",
         "KO1, KO1-P40, underlying=KO deliverable=50, true",
@@ -43,7 +46,7 @@ class OsiNamesTest {
         "CL, CL-P40, underlying=CLH1 multiplier=100, false"
     })
     void aSymbolFindsOnlyTheContractThatItsRootImplies(String root, String name, String terms, boolean isFound) {
-        firm.stocks(50, "C", "KO", "HEI.A");
+        firm.stocks(50, "C", "KO", "HEI.A", "AAPL.OQ");
         firm.save(
                 Rows.terms("SPX kind=index price=50"),
                 Rows.terms("CLH1 kind=future price=50 multiplier=100 contract_margin=500 expiry=2071-03-01"),
@@ -126,6 +129,46 @@ class OsiNamesTest {
         firm.desk.clock(StockDesk.NOW + 5);
 
         assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    void aWaitingTradeGoesToTheOptionWithItsSymbolWhicheverRowIsFirst() {
+        firm.stocks(100, "ELM");
+        firm.save(fill(PUT));
+
+        firm.desk.rig.apply(put("OTC-1"), put(PUT));
+
+        firm.assertUnflagged("A", PUT, 5, -500);
+    }
+
+    @Test
+    void aTradeThatTwoOptionsFitGoesOnWaiting() {
+        firm.stocks(100, "ELM");
+        firm.save(put("OTC-1"), put("OTC-2"), fill(PUT));
+
+        firm.desk.clock(StockDesk.NOW + 10);
+        firm.save(Rows.terms("OTC-1 volatility=0.3 stated_at=" + (StockDesk.NOW + 5)));
+
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.SUSPENSE);
+    }
+
+    @Test
+    @ExpectedToFail("The directory gives the buyer as the option's underlying at every time")
+    void aTargetsRootFindsItsOptionFromBeforeAMergerWithNoRatio() {
+        firm.stocks(50, "ELM", "OAK");
+        firm.save(put("OTC-1"), StockDesk.merger("ELM", "OAK", 100));
+
+        assertThat(OsiNames.resolve(PUT, directory().at(50 * Desk.SECOND))).isEqualTo("OTC-1");
+    }
+
+    @Test
+    @ExpectedToFail("Only a trade is recognised under its early symbol")
+    void aBustThatCameUnderAnEarlySymbolIsADuplicateUnderTheOptionsName() {
+        String early = PUT.replace(" ", "");
+        firm.stocks(100, "ELM");
+        firm.save(fill(early), new FillBust("oms", 2, fill(early)), put(PUT));
+
+        assertThat(firm.desk.send(new FillBust("oms", 2, fill(PUT)))).isEqualTo(Outcome.DUPLICATE);
     }
 
     private static Input put(String name) {

@@ -183,6 +183,7 @@ public enum Wording {
     MERGED_IN_DOUBT("%s was in doubt when it was merged"),
     ACTION_BEFORE_HANDOVER(
             "a split, dividend or override may have reached the former owner of the name %s: put both stocks right, then confirm each"),
+    ACTION_UNDER_OTHER_NAME("a split or dividend that came under its stock's other name, %s"),
     JOINED_IN_DOUBT("it has been joined with another name that was in doubt: %s"),
     JOINED_AFTER_ACTION("shares that were held as %s may lack a split or dividend that came under its other name"),
     HELD_AFTER_MERGER("a quantity of %s from after its merger may be in either stock's shares"),

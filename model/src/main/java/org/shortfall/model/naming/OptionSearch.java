@@ -185,7 +185,18 @@ record OptionSearch(Description wanted, Directory directory) {
                     .equals(directory.at(Long.MAX_VALUE).symbolOf(symbol));
         }
         return underlying.kind() != Kind.STOCK
-                || Symbols.withoutPunctuation(wanted.root()).startsWith(Symbols.withoutPunctuation(symbol));
+                || Symbols.withoutPunctuation(wanted.root()).startsWith(Symbols.withoutPunctuation(symbol))
+                || (isRootWithMarket(symbol) && underlying.currency().equals(Instrument.BASE_CURRENCY));
+    }
+
+    /** As in AAPL US or AAPL.OQ. One letter may be a class of shares, as in HEI.A. */
+    private boolean isRootWithMarket(String stock) {
+        return Matches.beginsWith(stock, wanted.root())
+                && stock.chars()
+                                .skip(wanted.root().length() + 1L)
+                                .takeWhile(Character::isLetter)
+                                .count()
+                        > 1;
     }
 
     /** An option keeps its own name when its underlying's symbol changes. */

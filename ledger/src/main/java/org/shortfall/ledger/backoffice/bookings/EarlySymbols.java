@@ -46,22 +46,43 @@ public record EarlySymbols(Sections state) {
                 || of(other, first.timeNs()).anyMatch(id -> id == one);
     }
 
-    /** Files under an option that has just been defined, and under its name, whatever waits under such a symbol of it. */
-    public void refile(Need met) {
+    /** Files under an option that has just been defined, and under its name, whatever waits under such a symbol of it. Says whether any did. */
+    public boolean refile(Need met) {
         if (state.suspense.size() == 0
                 || met.space() != NameSpace.INSTRUMENT
                 || state.adjustments.of(met.id()).splits() != null) {
-            return;
+            return false;
         }
-        of(met.id(), Long.MAX_VALUE).forEach(symbol -> {
+        boolean any = false;
+        for (int symbol : of(met.id(), Long.MAX_VALUE).toArray()) {
+            if (state.suspense.waitingFor(Need.instrument(symbol)).isEmpty() || fitsAnother(symbol, met.id())) {
+                continue;
+            }
             for (Suspense.Waiting waiting : state.suspense.release(Need.instrument(symbol))) {
                 Input named = named(waiting.input(), met.id());
                 state.suspense.add(waiting.position(), named, named.equals(waiting.input()) ? waiting.need() : met);
+                any |= !named.equals(waiting.input());
                 if (named instanceof Trade trade) {
                     keepAnew(trade);
                 }
             }
-        });
+        }
+        return any;
+    }
+
+    /** A sender leaves a symbol as it is if it fits two options, and so must the shard. */
+    private boolean fitsAnother(int symbol, int option) {
+        long strike = state.instruments.given(option).strike();
+        for (int other : state.instruments.optionsOn(
+                state.instruments.get(option).terms().underlying())) {
+            if (other != option
+                    && state.instruments.given(other).strike() == strike
+                    && state.names.instruments().survives(other)
+                    && of(other, Long.MAX_VALUE).anyMatch(id -> id == symbol)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A bust or correction must find the trade in the option. A numbered fill is kept only from its first amendment. */

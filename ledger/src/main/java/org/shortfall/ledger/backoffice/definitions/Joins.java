@@ -2,6 +2,8 @@ package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -38,8 +40,29 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
                 && !state.instruments.isOption(from)
                 && state.dividends.paid(from).isEmpty();
         giveMissedActions(from, into, into, canRebook);
+        oweMissedTerms(from, into);
         ticks.inherit(from, into);
         state.payer.pass(from, into, ticks::tick);
+    }
+
+    /** An option on one name was passed over by each action under the other since it was defined or first traded. */
+    private void oweMissedTerms(int held, int acted) {
+        BitSet options = new BitSet();
+        Map<Integer, Long> sinceNs = new TreeMap<>();
+        for (int option : state.instruments.optionsOn(held)) {
+            options.set(option);
+            sinceNs.put(option, new ContractTimes(state).timeNs(option, TermColumn.DEFINITION));
+        }
+        if (options.isEmpty()) {
+            return;
+        }
+        state.recentFills
+                .since(Long.MIN_VALUE, options)
+                .forEach(trade -> sinceNs.merge(trade.instrument(), trade.timeNs(), Math::min));
+        Phrase why = Phrase.of(Wording.ACTION_UNDER_OTHER_NAME, names().name(acted));
+        sinceNs.forEach((option, timeNs) -> new Mergers(state)
+                .adjustingActionsNs(acted, timeNs)
+                .forEach(actionNs -> state.unadjusted.owe(option, actionNs, why)));
     }
 
     /** A stock that was merged at this time can have had no action since, so one suggests that it was only renamed. */
