@@ -291,6 +291,21 @@ class DatedNamesTest {
         assertThat(firm.flags("A")).isEmpty();
     }
 
+    @Test
+    void aBuyerThatTookItsTargetsTickerUnderVersion6GetsItWhenTheRowIsSentAgain() {
+        StockDesk old = new StockDesk(Version.V6);
+        merge(old, 2);
+        old.save(rename("BUY", "TGT", 200));
+        old.desk.rig.apply(new Activation(Version.CURRENT));
+        old.desk.fill("A", "TGT", 10, "80", 900);
+
+        old.save(rename("BUY", "TGT", 200));
+
+        old.assertUnflagged("A", "TGT", 10, -800);
+        assertThat(old.desk.send(merger("TGT", "BUY", 100))).isEqualTo(DUPLICATE);
+        assertThat(old.desk.send(rename("BUY", "TGT", 200))).isEqualTo(DUPLICATE);
+    }
+
     private void reuse(long price) {
         firm.stocks(price, "LISTING");
         firm.save(rename("ELM", "ELM-OLD", 100), rename("LISTING", "ELM", 200));
