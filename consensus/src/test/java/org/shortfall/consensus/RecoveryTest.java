@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B are lost with entries that C lacks. The shard is recovered from C, and a copy of a lost disk comes back. */
 class RecoveryTest {
@@ -194,6 +195,25 @@ class RecoveryTest {
         cluster.restartWith(A, backup);
         requireOneState(cluster.node(C).appliedIndex);
         assertThat(cluster.disks[A]).isSameAs(backup);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No remaining disk has the entries that only the two lost sites saved",
+            withExceptions = AssertionError.class)
+    void savedEntriesOutliveTheLossOfTwoSites() {
+        cluster.started();
+        save(5);
+        cluster.crash(C);
+        cluster.runMs(12_000);
+        save(100);
+        long saved = cluster.node(A).appliedIndex;
+        cluster.crash(A, B);
+        cluster.checker.allowsLoss = true;
+
+        recover(NOW_S);
+
+        assertThat(cluster.node(C).appliedIndex).isGreaterThanOrEqualTo(saved);
     }
 
     /** The second is from the same disk as the first. Returns a disk of the history in between. */

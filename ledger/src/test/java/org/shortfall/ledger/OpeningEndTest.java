@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
@@ -115,6 +116,20 @@ class OpeningEndTest {
 
         desk.send(new OpeningPosition("A", "", "ELM", 100));
         assertThat(isHalfLoaded()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An account that was defined under version 5 has no opening to end",
+            withExceptions = AssertionError.class)
+    void anAccountFromBeforeTheUpgradeIsFlaggedWhileItsPositionsLoad() {
+        desk = deskOf(Version.V5);
+        open(1000);
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        desk.send(new OpeningPosition("A", "", "ELM", -100));
+
+        assertThat(isHalfLoaded()).isTrue();
     }
 
     private void open(long cash) {

@@ -3,8 +3,13 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Restoration;
 
@@ -62,6 +67,27 @@ class RecoveredBatchesTest {
         outbox.forEach(batch -> assertThat(restarted.apply(batch).outcomes()).containsOnly(Outcome.DUPLICATE));
         assertThat(restarted.apply(outbox.get(1)).number())
                 .isEqualTo(outbox.get(2).number());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A recovery ends the old tokens only in its own shard",
+            withExceptions = AssertionError.class)
+    void aTokenThatARecoveryEndsIsEndedInEveryShard() {
+        IssueToken token = new IssueToken(
+                "venue", IssueToken.hashOf("secret"), Set.of(Role.FILLS), new Scope(List.of("venue"), List.of()), 0);
+        recovered.decide(NOW, token);
+        recovered.carry();
+        if (recovered.second.rig.ledger.rolesOf(token.hash()).isEmpty()) {
+            throw new IllegalStateException("The token has not reached the second shard");
+        }
+
+        recovered.first.rig.apply(new Restoration(NOW + 60));
+        recovered.carry();
+
+        assertThat(recovered.second.rig.ledger.rolesOf(token.hash()))
+                .isEqualTo(recovered.first.rig.ledger.rolesOf(token.hash()))
+                .isEmpty();
     }
 
     private void assertTakenAfterRecovery() {

@@ -77,6 +77,23 @@ class UpgradeFromVersion4Test {
         assertThat(doubts(desk, "A")).isNotEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "once release 0.5.0 has run the folder, nothing shows which reports were booked by hand",
+            withExceptions = AssertionError.class)
+    void aResentReportThatWasBookedByHandIsFlaggedIfVersion5RanInBetween() {
+        bookByHand("E1");
+        desk.rig.apply(new Activation(Version.V5));
+        desk.clock(900);
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        desk.send(report("E1"));
+
+        if (doubts(desk, "A").isEmpty()) {
+            assertThat(desk.quantity("A", "X")).isEqualTo(10);
+        }
+    }
+
     private void bookByHand(String execId) {
         desk.clock(300);
         long position = desk.rig

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HolderTest {
     private static final Holder HOLDER = new Holder("venue", new Scope(List.of("own"), List.of()), 0, _ -> null);
@@ -24,5 +25,15 @@ class HolderTest {
 
         assertThat(portal.refusalOfTrade("own", "ALDER1")).isNull();
         assertThat(portal.refusalOfSource("own")).isEqualTo(Holder.NOT_FIRM_WIDE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A token for some accounts can close a source that other clients share",
+            withExceptions = AssertionError.class)
+    void norCanItCloseOne() {
+        Holder portal = new Holder("portal", new Scope(List.of("shared"), List.of(), List.of("ALDER*")), 0, _ -> null);
+
+        assertThat(portal.refusalOf(List.of(new CloseSource("shared")))).isNotNull();
     }
 }

@@ -408,6 +408,28 @@ class ShardRoomTest {
                 .isNull();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Books are counted by source, so a sender with many sources can spend the reserve too",
+            withExceptions = AssertionError.class)
+    void aSenderWithManySourcesLeavesRoomForAnothersBooks() {
+        NameTables known = new NameTables();
+        NameLimits limits = new NameLimits(100, 100, 8, 100);
+        Map<Integer, String> found = new HashMap<>();
+        for (int i = 0; i < 20; i++) {
+            Fill fill = new Fill("faulty-" + i, 1, "A", "junk " + i, "ACME", 1, 1, 0);
+            limits.findRowsPast(records(fill), known, found::put);
+            if (found.isEmpty()) {
+                known.books().intern(fill.book());
+            }
+            found.clear();
+        }
+
+        limits.findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, found::put);
+
+        assertThat(found).isEmpty();
+    }
+
     private void review(List<Member> live) {
         for (Member member : live) {
             member.room.heap().review();
