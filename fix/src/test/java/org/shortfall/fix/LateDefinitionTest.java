@@ -57,6 +57,8 @@ class LateDefinitionTest {
             "167=FUT|854=1|231=1000|",
             "167=TNOTE|541=20270319|",
             "167=TNOTE|541=20350319|",
+            "167=TNOTE|200=202703|",
+            "167=TNOTE|200=203503|",
             "541=20350319|");
 
     static Stream<Arguments> definitions() {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
@@ -17,6 +18,8 @@ import org.shortfall.model.Rates;
 /** What a report states of its instrument, legs or currency is booked or compared, and is never passed over. */
 class StatedFieldsTest extends BookerFixture {
     private static final String LEGS = "|555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=2|637=20";
+
+    private static final String PRICES_ALONE = "555=2|600=ACME|637=50|600=BETA|637=20";
 
     @BeforeAll
     static void define() {
@@ -126,6 +129,66 @@ class StatedFieldsTest extends BookerFixture {
         book(spread("17=S|15=USD|12=500|555=2|600=VOD|624=1|623=1|556=GBp|637=70|600=BETA|624=2|623=1|637=20"));
         assertHolds("VOD 10", "BETA -10");
         assertEquity("-500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"201=0|202=40|200=204005", "201=0|202=40", "200=204005", "201=0"})
+    void aBustMayGiveOnlySomeOfItsOptionsTerms(String terms) {
+        book(report("17=1|55=ACME-P40|31=1"));
+        book(report("17=B|150=H|19=1|31=1|167=OPT|" + terms));
+        assertHolds();
+        book(report("17=B2|150=H|19=2|31=1|167=OPT|" + terms));
+        book(report("17=2|55=ACME-P40|31=1"));
+        assertHolds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"167=OPT|201=1", "167=OPT|202=50", "167=OPT|200=204006", "167=FUT"})
+    void butThoseMustBeItsTrades(String terms) {
+        book(report("17=1|55=ACME-P40|31=1"));
+        book(report("17=B|150=H|19=1|31=1|" + terms));
+        assertFlagged("ACME-P40 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"202=50", "201=1"})
+    void alsoIfTheBustComesFirst(String terms) {
+        book(report("17=B|150=H|19=1|31=1|167=OPT|" + terms));
+        book(report("17=1|55=ACME-P40|31=1"));
+        assertFlagged("ACME-P40 10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A bust's leg that has a price must have a quantity", withExceptions = AssertionError.class)
+    void aSpreadsBustNeedNotShowItsLegsQuantities() {
+        aSpreadsBustNeedNotShowItsLegsSides(PRICES_ALONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"54=2" + LEGS, "555=2|600=ACME|623=1|637=50|600=BETA|623=2|637=20"})
+    void aSpreadsBustNeedNotShowItsLegsSides(String figures) {
+        declare("summaries");
+        book(spread("17=S" + LEGS));
+        book(spread("17=B|150=H|19=S|" + figures));
+        assertHolds();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The shard compares each leg by itself", withExceptions = AssertionError.class)
+    void aBustThatMisstatesOneLegOfACorrectedSpreadUndoesNoLeg() {
+        declare("summaries");
+        book(spread("17=S" + LEGS), spread("17=C|150=G|19=S|32=7" + LEGS));
+        book(spread("17=B|150=H|19=S" + LEGS.replace("637=50", "637=51")));
+        assertFlagged("ACME 7", "BETA -14");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A summary's own quantity is not kept", withExceptions = AssertionError.class)
+    void aSpreadWhoseRatiosAreNotInLowestTermsMayBeBustedWithNoLegs() {
+        declare("summaries");
+        book(spread("17=S" + LEGS.replace("623=1", "623=2")));
+        book(spread("17=B|150=H|19=S"));
+        assertHolds();
     }
 
     private String spread(String fields) {

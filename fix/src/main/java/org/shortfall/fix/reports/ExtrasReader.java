@@ -196,15 +196,8 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                 : new ReportDetails.Busted(meant.equals(known) ? known : "", size, priceIn(meant));
     }
 
-    /** A venue may bust a contract under its product's code alone. Empty for any other bust. */
     private String rootInPlaceOfContract() {
-        Tags report = heading.report();
-        return securities.namesOne(report, InstrumentFields.REPORT)
-                        && Heading.ifReadable(() ->
-                                        securities.name(report, heading.id().tradeDate()))
-                                == null
-                ? securities.bareRoot(report)
-                : "";
+        return securities.rootInPlaceOfContract(heading.report(), heading.id().tradeDate());
     }
 
     /** Zero if the price is not stated, or the instrument is not known. */

@@ -24,10 +24,12 @@ record Legs(Heading heading, Securities securities) {
         if (!otherAccounts().isEmpty()) {
             throw new InvalidInputException("a leg is for another account than its summary");
         }
-        boolean reversed = areReversed(legs);
+        // A bust finds its legs by their numbers, so it need not show their sides.
+        boolean isBust = heading.event() == Event.BUST;
+        boolean reversed = !isBust && areReversed(legs);
         List<Execution> fills = new ArrayList<>();
         for (Tags leg : legs) {
-            boolean buys = (Heading.side(leg, Field.LEG_SIDE) == Side.BUY) != reversed;
+            boolean buys = isBust || (Heading.side(leg, Field.LEG_SIDE) == Side.BUY) != reversed;
             ExecutionId summary = heading.id(buys ? Side.BUY : Side.SELL);
             String name = securities.nameOfLeg(leg, summary.tradeDate());
             securities.requireUnits(leg, InstrumentFields.LEG, name, size(leg));

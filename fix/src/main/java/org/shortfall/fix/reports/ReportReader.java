@@ -20,6 +20,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
+import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
 
 /** Says what one message means. PossDup and PossResend play no part: only the cluster can tell a repeat. For one thread at a time. */
@@ -199,7 +200,7 @@ final class ReportReader {
             securities.requireDescribes(report, traded, heading.id().tradeDate());
         }
         if (event == Event.BUST) {
-            return new Notice.Amended(target(heading, heading.id().side()), null, false);
+            return bust(heading, securities, traded);
         }
         InstrumentFields block = InstrumentFields.REPORT;
         ExecutionId id = heading.id();
@@ -225,6 +226,23 @@ final class ReportReader {
                 heading.order(),
                 heading.multiLegType().equals("2"),
                 heading.capture());
+    }
+
+    /** The shard can compare a root with a trade that comes later, but not a maturity, a strike, or put or call. */
+    private static Notice bust(Heading heading, Securities securities, String traded) {
+        Tags report = heading.report();
+        ExecutionId id = heading.id();
+        String root = securities.rootInPlaceOfContract(report, id.tradeDate());
+        boolean needsItsTrade = false;
+        if (!root.isEmpty() && traded.isEmpty()) {
+            Description described = InstrumentFields.REPORT.describe(report, root, root);
+            needsItsTrade = described.maturity() != null
+                    || described.strike() != 0
+                    || (described.kinds().size() == 1 && Description.OPTIONS.containsAll(described.kinds()));
+        } else if (!root.isEmpty()) {
+            securities.requireDescribes(report, traded, id.tradeDate());
+        }
+        return new Notice.Amended(target(heading, id.side()), null, needsItsTrade);
     }
 
     private static Notice total(Heading heading) {

@@ -149,16 +149,16 @@ final class Securities {
                 report, tradeDate, directory, fields -> search(fields, InstrumentFields.REPORT, tradeDate)));
     }
 
-    /** The product's code, if that and a kind of contract are all that the report gives. Otherwise empty. */
-    String bareRoot(Tags report) {
+    /** A venue may bust a contract under its product's code, with too few terms to name it. Empty for any other bust. */
+    String rootInPlaceOfContract(Tags report, LocalDate tradeDate) {
         InstrumentFields block = InstrumentFields.REPORT;
+        if (!namesOne(report, block) || Heading.ifReadable(() -> name(report, tradeDate)) != null) {
+            return "";
+        }
         String name = report.required(nameField(block));
-        Description described = block.describe(report, name, name);
-        boolean isBare = Description.CONTRACTS.containsAll(described.kinds())
-                && described.maturity() == null
-                && described.strike() == 0
-                && !namesAContract(name, directory.find(name));
-        return isBare ? name : "";
+        boolean isContract = Description.CONTRACTS.containsAll(
+                block.describe(report, name, name).kinds());
+        return isContract && !namesAContract(name, directory.find(name)) ? name : "";
     }
 
     /** The summary's own subtype, product and settlement count for each leg. */

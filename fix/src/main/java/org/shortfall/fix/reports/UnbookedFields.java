@@ -137,11 +137,7 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         }
         Maturity maturity = statedMaturity(block);
         if (maturity != null && block.describe(tags, name, name).kinds().contains(Kind.BOND)) {
-            if (maturity.date() == null) {
-                securities.allow(name, kind -> kind != Kind.BOND);
-            } else {
-                conditions.add(Term.MATURITY, maturity.date());
-            }
+            conditions.add(Term.MATURITY, maturity.date() == null ? maturity.nearestMonth() : maturity.date());
         }
         tags.every(isLeg ? Field.LEG_STRIKE_CURRENCY : Field.STRIKE_CURRENCY)
                 .forEach(stated ->

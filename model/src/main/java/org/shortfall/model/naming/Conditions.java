@@ -45,7 +45,7 @@ public final class Conditions {
         EXPIRY,
         /** As stated, or as scaled. */
         STRIKE,
-        /** If it is a bond. */
+        /** A day or a month, if it is a bond. */
         MATURITY,
         /** If it is a contract. */
         SIZE,
@@ -172,7 +172,8 @@ public final class Conditions {
         }
         if (!Description.CONTRACTS.contains(defined.kind())) {
             return defined.kind() != Kind.BOND
-                    || all(Term.MATURITY).allMatch(date -> maturesAbout(defined, LocalDate.parse(date)));
+                    || all(Term.MATURITY)
+                            .allMatch(stated -> daysOf(stated).anyMatch(day -> maturesAbout(defined, day)));
         }
         return numbers(Term.SIZE).allMatch(size -> isSizeOf(defined, size))
                 && numbers(Term.UNITS).noneMatch(quantity -> mayCountUnits(defined, quantity))
@@ -193,6 +194,12 @@ public final class Conditions {
 
     public static boolean maturesAbout(Instrument bond, LocalDate stated) {
         return bond.expiry() == null || Math.abs(stated.until(bond.expiry(), ChronoUnit.DAYS)) <= MOST_DAYS_APART;
+    }
+
+    private static Stream<LocalDate> daysOf(String dayOrMonth) {
+        return dayOrMonth.length() == "yyyy-mm".length()
+                ? new Maturity(YearMonth.parse(dayOrMonth), null).days()
+                : Stream.of(LocalDate.parse(dayOrMonth));
     }
 
     /** Senders that fill every field give a size that they don't know as 0. */

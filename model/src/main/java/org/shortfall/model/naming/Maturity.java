@@ -42,7 +42,7 @@ public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date, bool
     }
 
     /** The stated month, or else that of the date. */
-    YearMonth nearestMonth() {
+    public YearMonth nearestMonth() {
         return month != null ? month : YearMonth.from(Objects.requireNonNull(date));
     }
 
