@@ -6,7 +6,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -215,9 +215,9 @@ class AnyVenueTest {
 
     private static long unflaggedAccounts(
             Conduct conduct, BiFunction<Timeline, List<String>, VenueTrades> model, int copies) {
-        Map<Long, String> failures = new TreeMap<>();
+        Map<Long, String> failures = new ConcurrentSkipListMap<>();
         AtomicLong unflagged = new AtomicLong();
-        LongStream.range(FIRST, FIRST + SEEDS).forEach(seed -> {
+        LongStream.range(FIRST, FIRST + SEEDS).parallel().forEach(seed -> {
             try (VenueRun run = new VenueRun(seed, conduct, model, copies)) {
                 unflagged.addAndGet(run.play());
             } catch (AssertionError | RuntimeException e) {

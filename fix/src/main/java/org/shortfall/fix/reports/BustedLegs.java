@@ -3,7 +3,6 @@ package org.shortfall.fix.reports;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.shortfall.model.Execution;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
@@ -14,7 +13,7 @@ final class BustedLegs {
     private BustedLegs() {}
 
     /**
-     * Empty if the bust states no figures.
+     * Empty if the bust states no figures, or those that stand.
      *
      * @param standing the booked legs, with any corrections
      */
@@ -24,16 +23,10 @@ final class BustedLegs {
             return bust.lots().signum() == 0 ? List.of() : scaled(booked, bust.lots());
         }
         List<Busted> stated = bust.legs().stream().map(BustedLegs::figures).toList();
-        if (stated.size() == booked.size() && stated.containsAll(booked)) {
-            return booked;
-        }
-        // The shard would undo the legs that fit, and leave the others.
-        if (stated.size() != booked.size()
-                || IntStream.range(0, stated.size())
-                        .anyMatch(leg -> stated.get(leg).equals(booked.get(leg)))) {
+        if (stated.size() != booked.size()) {
             throw new InvalidInputException("the bust states other legs than its spread has");
         }
-        return stated;
+        return stated.containsAll(booked) ? List.of() : stated;
     }
 
     /** A summary's own quantity is not kept. It is that of a leg with the ratio 1, or else the legs' greatest common divisor. */
@@ -44,7 +37,7 @@ final class BustedLegs {
                 .longValueExact();
         if (divisor == 0
                 || booked.stream().anyMatch(leg -> leg.size().toBigDecimal().compareTo(lots) == 0)) {
-            return booked;
+            return List.of();
         }
         return booked.stream()
                 .map(leg -> lots.multiply(BigDecimal.valueOf(leg.size().millionths() / divisor)))
