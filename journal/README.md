@@ -136,6 +136,17 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [figures-of-0.3.md](figures-of-0.3.md): The figures of release 0.3.0, with the peers beside it.
 - [figures-of-0.4.md](figures-of-0.4.md): Every run behind today's figures, and those beside 0.3.0.
 
+## Version 7
+
+- [names-and-joins.md](names-and-joins.md): Reading a name at its input's time, and joining instruments whole.
+- [values-in-time.md](values-in-time.md): Placing each value against corporate actions by its own time.
+- [ends-of-doubts.md](ends-of-doubts.md): When an answer may end a doubt.
+- [money-reported-twice.md](money-reported-twice.md): Matching dividends, totals and evening trades once.
+- [formulas.md](formulas.md): Schedules, SPAN's sizes and rate classes, wrong rates and early exercise.
+- [proved-spans.md](proved-spans.md): Which of a FIX session's hours count as received.
+- [price-order.md](price-order.md): Which of two prices for one time is the latest, and what a watermark covers.
+- [what-a-member-holds.md](what-a-member-holds.md): Whole snapshots, standstills, memory images and the high-water file.
+
 ## Mending 0.4.0
 
 [bugs/](bugs) has a file for each bug: who found it, its cause, its fix and its test.

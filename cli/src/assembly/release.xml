@@ -4,6 +4,10 @@
   <formats><format>tar.gz</format></formats>
   <files>
     <file>
+      <source>../README.md</source>
+      <destName>OVERVIEW.md</destName>
+    </file>
+    <file>
       <source>src/assembly/README.md</source>
     </file>
   </files>
