@@ -145,6 +145,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [formulas.md](formulas.md): Schedules, SPAN's sizes and rate classes, wrong rates and early exercise.
 - [proved-spans.md](proved-spans.md): Which of a FIX session's hours count as received.
 - [price-order.md](price-order.md): Which of two prices for one time is the latest, and what a watermark covers.
+- [cost-of-version-7.md](cost-of-version-7.md): The benchmark before and after these fixes.
 - [what-a-member-holds.md](what-a-member-holds.md): Whole snapshots, standstills, memory images and the high-water file.
 
 ## Mending 0.4.0

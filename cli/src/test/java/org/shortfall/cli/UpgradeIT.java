@@ -152,14 +152,22 @@ class UpgradeIT {
     private void repeatsChangeNothing(String version) throws Exception {
         for (JsonNode input : record.get("inputs")) {
             JsonNode rows = new ObjectMapper().readTree(input.get("body").asText());
-            if (input.get("path").asText().equals("/v1/cash")) {
-                // A repeat with no time could be new cash, and would flag its account.
+            boolean isCash = input.get("path").asText().equals("/v1/cash");
+            if (isCash) {
                 rows.forEach(row -> ((ObjectNode) row).putIfAbsent("time", TextNode.valueOf(MONDAY)));
             }
             JsonNode reply = site.post(input.get("path").asText(), rows.toString());
             if (version.equals("0.1.0") && input.get("path").asText().equals("/v1/positions")) {
                 // The release kept no opening quantity, so only that of a holding which has not moved can be compared.
                 assertThat(reply.findValuesAsText("status")).containsOnly("duplicate", "conflict");
+            } else if (isCash
+                    || (version.equals("0.1.0") && input.get("path").asText().equals("/v1/fills"))) {
+                // The cash had no time, and that release kept no fill's, so each of these could be a new input.
+                assertThat(reply.findValuesAsText("status")).containsOnly("duplicate");
+                assertThat(reply.findValuesAsText("reason"))
+                        .hasSize(rows.size())
+                        .allMatch(it -> it.contains("another time"));
+                dismissUncheckedRepeats(rows.findValuesAsText("account"));
             } else {
                 assertThat(reply.get("results").valueStream().map(JsonNode::toString))
                         .as(input.toString())
@@ -177,6 +185,22 @@ class UpgradeIT {
         assertThat(cluster.run("load", "fills", file(FILLS + "oms,3,BEAR,THIN,-999,8.05," + MONDAY))
                         .out())
                 .contains("1 conflict");
+    }
+
+    private void dismissUncheckedRepeats(List<String> accounts) throws Exception {
+        List<JsonNode> doubts = site.get("/v1/doubts").findParents("reason").stream()
+                .filter(doubt -> doubt.get("reason").asText().equals("unchecked_repeat"))
+                .toList();
+        assertThat(doubts).map(doubt -> doubt.get("account").asText()).containsExactlyInAnyOrderElementsOf(accounts);
+        for (JsonNode doubt : doubts) {
+            cluster.output(
+                    "dismiss",
+                    doubt.get("account").asText(),
+                    "--position",
+                    doubt.get("position").asText(),
+                    "--reason",
+                    "it is a copy");
+        }
     }
 
     private void oldTradesCanBeAmendedUnderNewRules() throws Exception {
@@ -316,7 +340,7 @@ class UpgradeIT {
         JsonNode answer = answer(account);
         assertThat(List.of(
                         answer.get("equity").asText(), answer.get("requirement").asText(), DayFigures.doubts(answer)))
-                .as(account)
+                .as("%s", answer)
                 .containsExactly(equity, requirement, doubts);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.time.LocalDate;
@@ -73,8 +72,7 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"32=3" + LEGS, "32=5", "32=10|555=1|600=ACME|624=1|623=1|637=50"})
+    @ValueSource(strings = {"32=3" + LEGS, "32=5", "32=10|555=1|600=ACME|624=1|623=1|637=50"})
     void aBustOfPartOfASpreadUndoesNothing(String figures) {
         declare("summaries");
         book(spread("17=S" + LEGS));
@@ -199,6 +197,28 @@ class StatedFieldsTest extends BookerFixture {
         book(spread("17=S" + LEGS.replace("623=1", "623=2")));
         book(spread("17=B|150=H|19=S"));
         assertHolds();
+    }
+
+    @Test
+    void theBustOfASpreadWithOneCorrectedLegMayComeTwice() {
+        String bust = spread("17=B|150=H|19=S" + correctOneLeg());
+        book(bust);
+        book(bust);
+        assertHolds();
+    }
+
+    @Test
+    void andMayRepeatItsFirstFigures() {
+        correctOneLeg();
+        book(spread("17=B|150=H|19=S" + LEGS));
+        assertHolds();
+    }
+
+    private String correctOneLeg() {
+        String corrected = LEGS.replace("637=50", "637=51");
+        declare("summaries");
+        book(spread("17=S" + LEGS), spread("17=C|150=G|19=S" + corrected));
+        return corrected;
     }
 
     private String spread(String fields) {
