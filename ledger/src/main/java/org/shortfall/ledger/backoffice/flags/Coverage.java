@@ -96,6 +96,11 @@ final class Coverage {
         skippedFromNs = UNDATED;
     }
 
+    /** An operator has accepted the break that the next judgement dates. {@link #extend} brings this time back to the same. */
+    void acceptBreak() {
+        settledNs = Long.MAX_VALUE;
+    }
+
     /** Skipped messages are a loss once no other copy can have brought them. */
     void judgeSkip(Session session, long nowNs) {
         if (coveredUntilNs >= sinceNs) {

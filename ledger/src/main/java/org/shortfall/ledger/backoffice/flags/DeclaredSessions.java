@@ -179,6 +179,9 @@ public final class DeclaredSessions implements Section {
     /** An operator has dismissed the gap of a session that is now logged on nowhere, so its absence is no news. */
     void excuse(String session, long nowNs) {
         Entry entry = entries.get(session);
+        if (entry != null && needsProof()) {
+            entry.coverage.acceptBreak();
+        }
         if (entry != null && !entry.attendance.isGapOpen()) {
             entry.attendance.excuse(nowNs);
         }
