@@ -193,6 +193,7 @@ class ConsoleMarksTest {
 
     @Test
     @Order(7)
+    @Tag("timed")
     void sixWindowsAtOneNodeCanRead() {
         try (Browser own = new Browser()) {
             for (int window = 1; window <= 6; window++) {

@@ -17,6 +17,7 @@ class LongCallTest {
     private static final int LONG_CALL = 8193;
 
     @Test
+    @Tag("timed")
     void aFillPassesTheRestOfALongCallThatChangesTerms(@TempDir Path path) throws Exception {
         try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
             cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]")
