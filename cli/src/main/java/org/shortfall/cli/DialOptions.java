@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.model.InvalidInputException;
@@ -79,7 +78,7 @@ final class DialOptions {
                 heartbeat,
                 reconnect,
                 resetOnLogon,
-                tls != null ? tls : !new Address(host, port).isLoopback(),
+                tls != null ? tls : FixDial.tlsByDefault(host, port),
                 fromFolder(folder, caFile),
                 fromFolder(folder, certificateFile),
                 fromFolder(folder, keyFile),

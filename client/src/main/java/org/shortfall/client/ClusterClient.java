@@ -50,7 +50,7 @@ final class ClusterClient implements ShortfallClient {
         inbox = new Inbox(context.loop(), dispatcher::flush);
         inputs = new Window(context, inbox, "inputs");
         reads = new Window(context, inbox, "reads");
-        stretches = new Stretches(inputs, inbox);
+        stretches = new Stretches(inputs, inbox, context.cluster().shardCount() > 1);
         ended = new CompletableFuture<>();
         scope = Scope.EVERYTHING;
         // The first flush starts the timer, which dials the nodes.
@@ -127,11 +127,7 @@ final class ClusterClient implements ShortfallClient {
     private void send(List<Input> all, Caller caller, boolean withAnswers, Handler<Ack> handler) {
         Sending sending = new Sending(caller, all.size());
         Window.Run<Ack> run = (from, to, acks) -> dispatcher.submit(all.subList(from, to), sending, withAnswers, acks);
-        if (cluster().shardCount() == 1) {
-            stretches.send(all.size(), handler, run);
-        } else {
-            stretches.send(all, handler, run);
-        }
+        stretches.send(all, handler, run);
     }
 
     /** Runs a caller's handler on the loop, or here if the client is closed. */

@@ -136,6 +136,8 @@ final class Dispatcher {
 
     private void announceAny(List<SettledRange> ranges) {
         if (!ranges.isEmpty()) {
+            // A token for some accounts may settle nothing, and the refusal must not take its caller's records along.
+            batchers.forEach(Batcher::endOfCaller);
             announce(ranges);
         }
     }

@@ -31,6 +31,8 @@ import org.shortfall.transport.MemoryConnection;
 final class NodeLink {
     private static final long REDIAL_NS = MILLISECONDS.toNanos(100);
     private static final long REDIAL_IF_REFUSED_NS = SECONDS.toNanos(1);
+    private static final String OTHER_CREDENTIALS =
+            "it has other credentials than this node: restart every node with the new certificates and node.token";
 
     private final Context context;
     private final ShardRouter router;
@@ -275,9 +277,12 @@ final class NodeLink {
                 case Response.Part part -> onPart(part);
                 case Response.Failed(long id, var failure)
                 when id == Wire.CONNECTION -> {
-                    boolean turnedAway = health == null && failure.cause() != Failure.Cause.UNAVAILABLE;
+                    // A node's own credentials are refused only while they are being replaced, which is no fault of its
+                    // callers.
+                    boolean isOfNode = context.options().node() != null && failure.cause() == Failure.Cause.FORBIDDEN;
+                    boolean turnedAway = health == null && failure.cause() != Failure.Cause.UNAVAILABLE && !isOfNode;
                     refusal = turnedAway ? ShortfallException.of(failure) : null;
-                    lose(node.name() + " refused: " + failure.message());
+                    lose(node.name() + " refused: " + (isOfNode ? OTHER_CREDENTIALS : failure.message()));
                 }
                 case Response response -> router.onResponse(NodeLink.this, response);
             }

@@ -28,7 +28,9 @@ public sealed interface StreamEvent {
                         it.token,
                         scope.filter(it.flagged),
                         scope.filter(it.updated));
-            case Heartbeat _, Gap _, Ended _ -> this;
+            case Heartbeat it ->
+                new Heartbeat(it.priceAgeMs, it.stale, it.cursor, it.token, scope.shareOf(it.reasons), it.timeNs);
+            case Gap _, Ended _ -> this;
         };
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes those that dial. Most counterparties admit one at a time, and the others keep trying
  * @param passwordFile the password is kept apart, since clients are given the cluster's configuration
  * @param resetOnLogon whether each Logon starts a new sequence, which gives up whatever was sent meanwhile
+ * @param tls if the file leaves it out, true unless the host is loopback
  * @param caFile the authorities to trust, in PEM, if not the JDK's
  * @param certificateFile the client's certificate, in PEM, if the counterparty asks for one
  * @param tags more fields. A header's field goes in every message, and any other in the Logon
@@ -29,7 +30,7 @@ public record FixDial(
         Integer heartbeatSeconds,
         Integer reconnectSeconds,
         boolean resetOnLogon,
-        boolean tls,
+        Boolean tls,
         @Nullable String caFile,
         @Nullable String certificateFile,
         @Nullable String keyFile,
@@ -47,6 +48,7 @@ public record FixDial(
         nodes = List.copyOf(nodes);
         heartbeatSeconds = requireNonNullElse(heartbeatSeconds, DEFAULT_HEARTBEAT_SECONDS);
         reconnectSeconds = requireNonNullElse(reconnectSeconds, DEFAULT_RECONNECT_SECONDS);
+        tls = requireNonNullElse(tls, tlsByDefault(host, port));
         Checks.require(heartbeatSeconds > 0, label + " needs a positive heartbeat_seconds");
         Checks.require(reconnectSeconds > 0, label + " needs a positive reconnect_seconds");
         Checks.require(tls || (caFile == null && certificateFile == null), label + " names certificates, but not tls");
@@ -59,6 +61,11 @@ public record FixDial(
             Checks.require(tag > 0 && !TAGS_OF_THE_SESSION.contains(tag), label + " can't set tag " + tag);
             Checks.require(isValue(value), label + " has an empty or unprintable value for tag " + tag);
         });
+    }
+
+    /** A password and fills cross a network in clear only if the operator says so. */
+    public static boolean tlsByDefault(String host, int port) {
+        return !new Address(host, port).isLoopback();
     }
 
     /** Whether a field can hold the text. */

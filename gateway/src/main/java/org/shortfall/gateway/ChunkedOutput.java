@@ -15,11 +15,14 @@ final class ChunkedOutput extends OutputStream {
     private static final int PIECE_BYTES = 32 << 10;
 
     private final Channel channel;
+    private final Runnable requireAccess;
     private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
     private LongSupplier deadlineNs = System::nanoTime;
     private long piecesSent;
 
-    ChunkedOutput(Channel channel) {
+    /** @param requireAccess is run before each piece, and throws {@link HttpFailure} once the reader's token has ended */
+    ChunkedOutput(Channel channel, Runnable requireAccess) {
+        this.requireAccess = requireAccess;
         this.channel = channel;
     }
 
@@ -47,6 +50,7 @@ final class ChunkedOutput extends OutputStream {
 
     /** Sends what has gathered. Flushing and closing do nothing, as the JSON writer does both after every value. */
     void send() throws IOException {
+        requireAccess.run();
         long leftNs = deadlineNs.getAsLong() - System.nanoTime();
         ChannelFuture written =
                 channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece.toByteArray())));

@@ -44,7 +44,7 @@ final class EventSubscriber implements StreamListener {
         this.call = call;
         this.channel = channel;
         this.metrics = metrics;
-        out = new ChunkedOutput(channel);
+        out = new ChunkedOutput(channel, call::requireAccess);
         encoder = new EventEncoder(from, out);
     }
 
@@ -114,9 +114,14 @@ final class EventSubscriber implements StreamListener {
         SharedEvents.Held held = next.held;
         boolean isList = held.event() instanceof StreamEvent.Listed;
         long piecesBefore = out.piecesSent();
-        out.setDeadline(isList ? () -> deadlineInListNs(out.piecesSent() > piecesBefore) : () -> deadlineNs(next));
-        encoder.encode(held.event(), held.texts(), () -> HttpReply.msSince(held.agedAtNs()));
-        out.send();
+        out.setDeadline(isList ? () -> System.nanoTime() + MAX_PAUSE_IN_LIST_NS : () -> deadlineNs(next));
+        try {
+            encoder.encode(held.event(), held.texts(), () -> HttpReply.msSince(held.agedAtNs()));
+            out.send();
+        } catch (HttpFailure refusal) {
+            // Once part of an event has gone, no error can follow, as that would complete it.
+            throw out.piecesSent() > piecesBefore ? new UncheckedIOException(new IOException(refusal)) : refusal;
+        }
         if (isList) {
             listSentNs = System.nanoTime();
         }
@@ -124,16 +129,6 @@ final class EventSubscriber implements StreamListener {
 
     private long deadlineNs(Queued event) {
         return event.atNs + Math.max(0, listSentNs - event.atNs) + TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS);
-    }
-
-    /** A revoked token ends the list. Once part of it has gone, no error can follow, as that would complete half an event. */
-    private long deadlineInListNs(boolean isPartlySent) {
-        try {
-            call.requireAccess();
-        } catch (HttpFailure refusal) {
-            throw isPartlySent ? new UncheckedIOException(new IOException(refusal)) : refusal;
-        }
-        return System.nanoTime() + MAX_PAUSE_IN_LIST_NS;
     }
 
     private void evict() {

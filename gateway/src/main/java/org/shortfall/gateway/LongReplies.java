@@ -18,23 +18,24 @@ final class LongReplies {
 
     private final Semaphore room = new Semaphore(MOST_AT_ONCE);
 
-    HttpReply of(Object value) {
+    HttpReply of(Object value, Runnable requireAccess) {
         if (!room.tryAcquire()) {
             throw HttpFailure.busy("this node is already sending " + MOST_AT_ONCE + " long exports");
         }
         return new HttpReply.Chunked(
-                HttpHeaderValues.APPLICATION_JSON, channel -> Gateway.WORKERS.execute(() -> send(value, channel)));
+                HttpHeaderValues.APPLICATION_JSON,
+                channel -> Gateway.WORKERS.execute(() -> send(value, channel, requireAccess)));
     }
 
-    private void send(Object value, Channel channel) {
-        ChunkedOutput out = new ChunkedOutput(channel);
+    private void send(Object value, Channel channel, Runnable requireAccess) {
+        ChunkedOutput out = new ChunkedOutput(channel, requireAccess);
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
         out.setDeadline(() -> deadlineNs);
         try {
             Json.MAPPER.writeValue(out, value);
             out.send();
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).awaitUninterruptibly(PATIENCE.toMillis());
-        } catch (IOException | UncheckedIOException _) {
+        } catch (IOException | UncheckedIOException | HttpFailure _) {
             // With no last chunk, the caller knows that the reply is cut short.
         } finally {
             room.release();

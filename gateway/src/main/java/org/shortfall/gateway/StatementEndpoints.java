@@ -78,7 +78,9 @@ record StatementEndpoints(
                                     .flatMap(shard -> shard.accounts().stream())
                                     .mapToLong(account -> account.bytes().length)
                                     .sum();
-                            return packedBytes > SHORT_EXPORT_BYTES ? longReplies.of(export) : HttpReply.ok(export);
+                            return packedBytes > SHORT_EXPORT_BYTES
+                                    ? longReplies.of(export, call::requireAccess)
+                                    : HttpReply.ok(export);
                         })));
     }
 

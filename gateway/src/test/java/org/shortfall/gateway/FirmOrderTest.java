@@ -239,10 +239,12 @@ class FirmOrderTest {
     }
 
     @Test
-    void aShardThatKnowsItLacksARevocationVouchesForNoToken() throws Exception {
+    void aShardThatKnowsItLacksARevocationRefusesJustThatToken() throws Exception {
         String holder = holdersOf("REVOKED").getLast();
         String secret =
                 new ApiTokens(admin).issue("gone", Set.of(Role.READ)).join().secret();
+        String kept =
+                new ApiTokens(admin).issue("kept", Set.of(Role.READ)).join().secret();
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
             new ApiTokens(sender).revoke("gone").join();
@@ -258,6 +260,9 @@ class FirmOrderTest {
         assertThat(cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret))
                         .status())
                 .isIn(401, 503);
+        HttpCluster.patiently(() -> cluster.send(cluster.request("a2", "/v1/accounts/" + holder, kept)))
+                .ok();
+        cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret)).isError(401, "revoked");
 
         List.of("b1", "c1").forEach(cluster::startNode);
         awaitEveryNode();

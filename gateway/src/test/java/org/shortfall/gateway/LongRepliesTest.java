@@ -3,7 +3,9 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.LastHttpContent;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -13,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -23,6 +27,7 @@ import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.Statement;
+import org.shortfall.model.Grant;
 import org.shortfall.model.Token;
 
 /** No reply takes more of a node's heap than was allowed for. */
@@ -51,6 +56,24 @@ class LongRepliesTest {
 
         assertThat(madeAtEachWrite.getFirst()).isLessThan(5000);
         assertThat(made).hasValue(100_000);
+    }
+
+    @Test
+    void anExportStopsWithNoLastChunkOnceItsTokenIsRevoked() throws Exception {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        CompletableFuture<Boolean> closed = new CompletableFuture<>();
+        var _ = channel.closeFuture().addListener(_ -> closed.complete(true));
+        Object rows = Json.array(() -> IntStream.range(0, 100_000).boxed());
+        HttpReply reply = new LongReplies().of(rows, () -> {
+            if (channel.outboundMessages().size() == 2) {
+                throw HttpFailure.of(Grant.REVOKED.refusal());
+            }
+        });
+
+        ((HttpReply.Chunked) reply).start().accept(channel);
+
+        closed.get(1, TimeUnit.MINUTES);
+        assertThat(channel.outboundMessages()).hasSize(2).noneMatch(LastHttpContent.class::isInstance);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Revocations;
@@ -36,10 +39,13 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.cluster.Access;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Grant;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.Role;
+import org.shortfall.provision.Growth;
 
 @Timeout(120)
 @Tag("network")
@@ -108,6 +114,31 @@ class TokenTest {
             assertThat(ended.get().reason()).isEqualTo(ShortfallException.Reason.FORBIDDEN);
             assertThat(events.toList()).anyMatch(line -> line.contains("revoked"));
         }
+    }
+
+    @Test
+    void nodesThatLackAReshardsFileTakeARevocationAndNothingElseFromThoseWhoHaveIt() throws Exception {
+        String secret = issue(cluster, "mover", "read");
+        ClusterFolder grown = new ClusterFolder(cluster.folder.path(), Growth.local(cluster.folder.config(), 3));
+        try (ShortfallClient client = ShortfallClient.open(
+                ClientOptions.of(grown, "a", grown.adminToken()).withTimeout(Duration.ofSeconds(4)))) {
+            CompletableFuture<?> cash =
+                    client.submit(new CashMovement("bank", 1, accountOfShardOne(grown), BigDecimal.ONE, "USD"));
+
+            assertThat(new ApiTokens(client).revoke("mover").join()).containsExactlyInAnyOrder("a3", "b3", "c3");
+            assertThatThrownBy(cash::join).hasMessageContaining("new cluster.toml");
+        }
+        for (String node : cluster.nodes.keySet()) {
+            cluster.send(cluster.request(node, READ, secret)).isError(401, "revoked");
+        }
+    }
+
+    private static String accountOfShardOne(ClusterFolder folder) {
+        return IntStream.range(0, 100)
+                .mapToObj(i -> "A" + i)
+                .filter(name -> folder.config().shardOf(name) == 1)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Role;
@@ -70,9 +69,6 @@ class RecoveredBatchesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A recovery ends the old tokens only in its own shard",
-            withExceptions = AssertionError.class)
     void aTokenThatARecoveryEndsIsEndedInEveryShard() {
         IssueToken token = new IssueToken(
                 "venue", IssueToken.hashOf("secret"), Set.of(Role.FILLS), new Scope(List.of("venue"), List.of()), 0);

@@ -20,6 +20,9 @@ public record Holder(String name, Scope scope, long expiresNs, Function<String, 
     public static final Grant.Refusal NOT_FIRM_WIDE = new Grant.Refusal(
             Grant.Cause.LACKS_ROLE, "the API token is limited to some accounts, and this needs a firm-wide one");
 
+    private static final Grant.Refusal NOT_ADMIN =
+            new Grant.Refusal(Grant.Cause.LACKS_ROLE, "the API token lacks the role admin");
+
     private static final String OPERATOR = "operator";
 
     public static Holder of(IssueToken token, Function<String, @Nullable String> feedOf) {
@@ -37,6 +40,9 @@ public record Holder(String name, Scope scope, long expiresNs, Function<String, 
     }
 
     public Grant.@Nullable Refusal refusalOf(List<? extends Input> inputs) {
+        if (!isBoundToSources() && scope.namesEveryFeed()) {
+            return null;
+        }
         return inputs.stream()
                 .map(this::refusalOf)
                 .filter(Objects::nonNull)
@@ -45,34 +51,21 @@ public record Holder(String name, Scope scope, long expiresNs, Function<String, 
     }
 
     private Grant.@Nullable Refusal refusalOf(Input input) {
-        if (scope.limitsAccounts() && input instanceof Input.ForAccount it && !scope.namesAccount(it.account())) {
-            return lacks("account", it.account());
-        }
-        return switch (input) {
-            case CloseSource close -> unlessNamed(close.source());
-            case Amendment amendment -> {
-                Grant.Refusal own = unlessNamed(amendment.id().source());
-                yield own != null ? own : unlessNamed(amendment.target().source());
+        return switch (InputReach.of(input)) {
+            case InputReach.OneAccount(String account, List<String> sources) ->
+                scope.namesAccount(account)
+                        ? sources.stream()
+                                .map(this::unlessNamed)
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .orElse(null)
+                        : lacks("account", account);
+            case InputReach.WholeSource(String source) -> refusalOfSource(source);
+            case InputReach.Price(String instrument) -> {
+                String feed = feedOf.apply(instrument);
+                yield scope.limitsAccounts() ? NOT_FIRM_WIDE : feed == null ? null : refusalOfFeed(feed);
             }
-            case Report report -> unlessNamed(report.id().source());
-            case OrderFill fill -> refusalOf(fill.execution());
-            case ExecutionAlias alias -> unlessNamed(alias.id().source());
-            case StatedTerms terms -> unlessNamed(terms.id().source());
-            case CashMovement cash -> unlessNamed(cash.source());
-            case Delivery delivery -> unlessNamed(delivery.source());
-            case SettledRange range -> unlessNamed(range.source());
-            case SourceGap gap -> unlessNamed(gap.source());
-            case UnbookedReport report -> unlessNamed(report.source());
-            case UnbookedAmendment amendment -> refusalOf(amendment.report());
-            case ReportDetails details -> unlessNamed(details.id().source());
-            case Tick tick -> {
-                String feed = feedOf.apply(tick.instrument());
-                yield feed == null ? null : refusalOfFeed(feed);
-            }
-            case UnknownTime _ -> null;
-            // A kind that is not listed here is open to no token that is bound to sources.
-            default ->
-                isBoundToSources() && Role.neededFor(input) == Role.FILLS ? lacks("source", "of " + input) : null;
+            case InputReach.Firm _ -> NOT_ADMIN;
         };
     }
 

@@ -104,6 +104,20 @@ public record Scope(
                         .toList();
     }
 
+    /**
+     * What it may be told of the reasons of a whole shard's accounts. One for being incomplete can quote another client's trade, and is
+     * left out. One for being stale may apply to its own accounts too, so it stays, but names no instrument that somebody holds.
+     */
+    public List<Reason> shareOf(List<Reason> ofShard) {
+        return accounts == null
+                ? ofShard
+                : ofShard.stream()
+                        .filter(reason -> reason.flag() == Reason.Flag.STALE)
+                        .map(reason -> reason.instrument().isEmpty() ? reason : Reason.of(reason.cause()))
+                        .distinct()
+                        .toList();
+    }
+
     boolean namesSource(String source) {
         return matches(sources, source);
     }

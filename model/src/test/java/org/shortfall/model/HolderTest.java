@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HolderTest {
     private static final Holder HOLDER = new Holder("venue", new Scope(List.of("own"), List.of()), 0, _ -> null);
@@ -28,12 +27,14 @@ class HolderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A token for some accounts can close a source that other clients share",
-            withExceptions = AssertionError.class)
     void norCanItCloseOne() {
         Holder portal = new Holder("portal", new Scope(List.of("shared"), List.of(), List.of("ALDER*")), 0, _ -> null);
 
-        assertThat(portal.refusalOf(List.of(new CloseSource("shared")))).isNotNull();
+        Holder venue = new Holder("venue", new Scope(List.of("shared"), List.of()), 0, _ -> null);
+        for (Input input : List.of(
+                new CloseSource("shared"), new SettledRange("shared", 1, 9), new SourceGap("shared", "gap", "lost"))) {
+            assertThat(portal.refusalOf(List.of(input))).isEqualTo(Holder.NOT_FIRM_WIDE);
+            assertThat(venue.refusalOf(List.of(input))).isNull();
+        }
     }
 }

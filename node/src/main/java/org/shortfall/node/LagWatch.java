@@ -3,6 +3,7 @@ package org.shortfall.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,13 +11,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.ApiToken;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.replica.LackedRevocations;
 import org.shortfall.replica.PropagationLag;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +47,12 @@ final class LagWatch implements AutoCloseable {
 
     /** What the other shards last said, by shard. */
     private final Map<Integer, PropagationStatus> heard = new ConcurrentHashMap<>();
+
+    /** The tokens that a shard had revoked once it had accepted so much. */
+    private record Revoked(long accepted, List<String> names) {}
+
+    /** By shard. One is asked only while this shard lacks a revocation of its. */
+    private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
     LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag) {
         this.client = client;
@@ -98,24 +109,58 @@ final class LagWatch implements AutoCloseable {
                                 other,
                                 new Query.Propagation(takenFrom(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)
-                        .thenAccept(status -> heard.put(other, status.value())))
+                        .thenCompose(status -> {
+                            heard.put(other, status.value());
+                            return askWhatIsRevoked(other, status);
+                        }))
                 .toArray(CompletableFuture<?>[]::new);
         try {
             CompletableFuture.allOf(replies).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
-        if (ahead().stream().anyMatch(PropagationStatus::awaitsRevocation)) {
-            lag.setLacksRevocation(true);
-        }
+        refuseWhatIsRevoked();
         asked.run();
+    }
+
+    private CompletableFuture<?> askWhatIsRevoked(int other, Seen<PropagationStatus> status) {
+        if (!status.value().awaitsRevocation()
+                || revokedBy(other, status.value()).isPresent()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return client.query(other, new Query.Tokens(), Consistency.after(status.token()))
+                .thenAccept(list -> revoked.put(
+                        other,
+                        new Revoked(
+                                status.value().accepted(),
+                                list.value().tokens().stream()
+                                        .filter(token -> token.state() == ApiToken.State.REVOKED)
+                                        .map(ApiToken::name)
+                                        .toList())));
+    }
+
+    private Optional<List<String>> revokedBy(int other, PropagationStatus status) {
+        return Optional.ofNullable(revoked.get(other))
+                .filter(known -> known.accepted() == status.accepted())
+                .map(Revoked::names);
+    }
+
+    /** A node that knows which tokens its shard has yet to revoke refuses only those. Otherwise it vouches for none. */
+    private void refuseWhatIsRevoked() {
+        List<Optional<List<String>>> lacked = heard.entrySet().stream()
+                .filter(other -> other.getValue().awaitsRevocation() && isAhead(other))
+                .map(other -> revokedBy(other.getKey(), other.getValue()))
+                .toList();
+        lag.setLackedRevocations(new LackedRevocations(
+                lacked.stream().flatMap(Optional::stream).flatMap(List::stream).collect(Collectors.toSet()),
+                lacked.stream().anyMatch(Optional::isEmpty)));
     }
 
     private void doubtWhatIsLacked() {
         boolean isUnheard = isUnheard();
         List<PropagationStatus> ahead = ahead();
         lag.doubt(ahead.stream().flatMap(status -> status.awaited().stream()).toList());
-        lag.setLacksRevocation(ahead.stream().anyMatch(PropagationStatus::awaitsRevocation));
+        refuseWhatIsRevoked();
         lag.setLacksMarginRules(ahead.stream().anyMatch(PropagationStatus::awaitsMarginRules));
         lag.setMayLackAnything(isUnheard);
     }
@@ -132,10 +177,13 @@ final class LagWatch implements AutoCloseable {
     /** What was said by the shards that have accepted more than this one has taken. */
     private List<PropagationStatus> ahead() {
         return heard.entrySet().stream()
-                .filter(other ->
-                        takenFrom(other.getKey()).orElse(0) < other.getValue().accepted())
+                .filter(this::isAhead)
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    private boolean isAhead(Map.Entry<Integer, PropagationStatus> other) {
+        return takenFrom(other.getKey()).orElse(0) < other.getValue().accepted();
     }
 
     /** Returns false if it has run out of patience. */

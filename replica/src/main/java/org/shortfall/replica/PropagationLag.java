@@ -29,9 +29,8 @@ public final class PropagationLag {
         progress.setMayLackAnything(mayLack);
     }
 
-    /** While it is set, the replica can't vouch for an API token. */
-    public void setLacksRevocation(boolean lacks) {
-        progress.setLacksRevocation(lacks);
+    public void setLackedRevocations(LackedRevocations lacked) {
+        progress.setLackedRevocations(lacked);
     }
 
     /** While it is set, every answer is stale. */

@@ -45,7 +45,7 @@ public final class ReplicaState {
     private volatile boolean awaitsOtherShards;
     private volatile boolean mayLackAnything;
     private volatile boolean lacksMarginRules;
-    private volatile boolean lacksRevocation;
+    private volatile LackedRevocations lackedRevocations = LackedRevocations.NONE;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
     public @Nullable Ledger latest() {
@@ -94,10 +94,12 @@ public final class ReplicaState {
     Grant grantOf(String tokenHash, long nowNs) {
         Ledger ledger = readable();
 
+        LackedRevocations lacked = lackedRevocations;
         boolean undecided =
-                ledger == null || currentAtNs == NEVER || awaitsOtherShards || mayLackAnything || lacksRevocation;
+                ledger == null || currentAtNs == NEVER || awaitsOtherShards || mayLackAnything || lacked.hasUnnamed();
         Set<Role> roles = ledger == null || undecided ? Set.of() : ledger.rolesOf(tokenHash);
-        if (roles.isEmpty() && revoked.test(tokenHash)) {
+        Holder holder = ledger == null ? Holder.UNBOUND : ledger.holderOf(tokenHash);
+        if ((roles.isEmpty() && revoked.test(tokenHash)) || lacked.end(holder.name(), tokenHash)) {
             return Grant.REVOKED;
         }
         Grant.Knowledge behind =
@@ -105,7 +107,7 @@ public final class ReplicaState {
         return new Grant(
                 roles,
                 undecided || isCutOff(nowNs) || returnsAskedAbout != returns.get() ? behind : Grant.Knowledge.CURRENT,
-                ledger == null ? Holder.UNBOUND : ledger.holderOf(tokenHash));
+                holder);
     }
 
     /** Whether the shard may still lack inputs that a recovery lost. */
@@ -170,8 +172,8 @@ public final class ReplicaState {
         return () -> returnsAskedAbout = soFar;
     }
 
-    void setLacksRevocation(boolean lacks) {
-        lacksRevocation = lacks;
+    void setLackedRevocations(LackedRevocations lacked) {
+        lackedRevocations = lacked;
     }
 
     void setAwaitsOtherShards(boolean awaits) {

@@ -69,7 +69,7 @@ record ScopedQueries(ShardService service, Scope scope, Gate gate) {
     }
 
     private record Call<R>(ScopedQueries within, Query<R> query, Reply<R> reply) {
-        /** A kind of query that is not listed here is forbidden, so a new one can't show other accounts by oversight. */
+        /** There is no default, so a new kind of query does not compile until it says whose accounts it shows. */
         void start() {
             Scope scope = within.scope;
             switch ((Query<?>) query) {
@@ -105,7 +105,12 @@ record ScopedQueries(ShardService service, Scope scope, Gate gate) {
                     ask(new Query.HoldersOf(it.instrument(), ALL), all -> within.holders(all, it.limit()));
                 case Query.Suspense it -> ask(new Query.Suspense(ALL), all -> within.suspense(all, it.limit()));
                 case Query.Holdings it -> holdings(it);
-                default -> reply.fail(new Failure(Failure.Cause.FORBIDDEN, Holder.NOT_FIRM_WIDE.message()));
+                case Query.Status _,
+                        Query.ReportedForAnyone _,
+                        Query.Vet _,
+                        Query.PostingsAfter _,
+                        Query.Command<?> _ ->
+                    reply.fail(new Failure(Failure.Cause.FORBIDDEN, Holder.NOT_FIRM_WIDE.message()));
             }
         }
 
@@ -183,15 +188,15 @@ record ScopedQueries(ShardService service, Scope scope, Gate gate) {
                 limit));
     }
 
-    private static Listing summary(Listing all, List<Answer> own) {
+    private Listing summary(Listing all, List<Answer> own) {
         return Listing.of(all.tag(), List.of(), own.size(), all.priceAgeMs(), reasons(all, own.stream()));
     }
 
-    /** A reason for being incomplete can quote an account's trade. The others are about prices and nodes, so they stay. */
-    private static List<Reason> reasons(Listing all, Stream<Answer> own) {
+    private List<Reason> reasons(Listing all, Stream<Answer> own) {
         return Reason.summary(Stream.concat(
-                own.flatMap(answer -> answer.margin().reasons().stream()),
-                all.reasons().stream().filter(reason -> reason.flag() != Reason.Flag.INCOMPLETE)));
+                own.flatMap(
+                        answer -> Stream.concat(answer.margin().reasons().stream(), answer.staleReasons().stream())),
+                scope.shareOf(all.reasons()).stream()));
     }
 
     /** A book's name may identify its client. */

@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.IssueToken;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.RequestCodec;
@@ -30,6 +33,12 @@ final class Session implements Connection.Listener {
 
     private static final String NODES = "the cluster's nodes";
 
+    // These two say "unavailable" and not "invalid", because nothing is wrong with the client's inputs.
+    private static final Failure EARLIER_TABLE = Failure.unavailable(
+            "the cluster has been given more shards: open the client again, with its new cluster.toml");
+    private static final Failure LATER_TABLE =
+            Failure.unavailable("this node does not have the cluster's new cluster.toml yet");
+
     private final Connection connection;
     private final ShardService service;
     private final Access access;
@@ -40,6 +49,7 @@ final class Session implements Connection.Listener {
     private final Future<?> watchdog;
     private @Nullable Calls calls;
     private boolean heard;
+    private boolean hasLaterTable;
 
     Session(Connection connection, ShardService service, Access access, Translator translator, Executor streamEncoder) {
         this.connection = connection;
@@ -107,9 +117,9 @@ final class Session implements Connection.Listener {
         };
         Permissions permissions = new Permissions(
                 isNode ? () -> Access.ADMIN : access.grantOf(hello.apiToken()), connection.isFromThisHost());
-        Failure refusal = hello.slotsVersion() == translator.slotsVersion()
-                ? permissions.refusalOfToken()
-                : refusalOfTable(hello.slotsVersion());
+        Failure refusal =
+                hello.slotsVersion() < translator.slotsVersion() ? EARLIER_TABLE : permissions.refusalOfToken();
+        hasLaterTable = hello.slotsVersion() > translator.slotsVersion();
         if (refusal != null) {
             refuse(Wire.CONNECTION, refusal);
             return;
@@ -120,14 +130,20 @@ final class Session implements Connection.Listener {
     }
 
     /**
-     * The refusal for a client whose slot table differs from this node's. It says "unavailable" and not "invalid",
-     * because nothing is wrong with the client's inputs.
+     * A shard that lacks a reshard's file serves on, so revocations must pass between it and those who have the file. No such call
+     * names an account.
      */
-    private Failure refusalOfTable(int version) {
-        return version < translator.slotsVersion()
-                ? Failure.unavailable(
-                        "the cluster has been given more shards: open the client again, with its new cluster.toml")
-                : Failure.unavailable("this node does not have the cluster's new cluster.toml yet");
+    private static boolean concernsRevocations(Request request) {
+        return switch (request) {
+            case Request.Ask ask ->
+                ask.query() instanceof Query.Tokens
+                        || ask.query() instanceof Query.Revoked
+                        || ask.query() instanceof Query.Propagation;
+            case Request.Submit submit ->
+                submit.body() instanceof Records records
+                        && records.inputs().stream().allMatch(RevokeToken.class::isInstance);
+            default -> false;
+        };
     }
 
     private void handle(Request request, int bytes, Calls open) {
@@ -135,8 +151,10 @@ final class Session implements Connection.Listener {
             case Request.Hello _ -> throw new InvalidInputException("a connection takes only one hello");
             case Request.Ping ping -> pong(ping.clientNs());
             case Request.KeepReasons _ -> outbox.renumberReasons();
+            case Request.Define _ when hasLaterTable -> {}
             case Request.Define define -> translator.define(define);
             case Request.Unsubscribe unsubscribe -> open.unsubscribe(unsubscribe.id());
+            case Request call when hasLaterTable && !concernsRevocations(call) -> refuse(call.id(), LATER_TABLE);
             case Request.Read read
             when read.accounts().size() == 0 ->
                 outbox.send(new Response.Answered(read.id(), new AnswerRows(0), System.nanoTime()));
@@ -148,7 +166,7 @@ final class Session implements Connection.Listener {
         outbox.send(new Response.Pong(
                 clientNs,
                 System.nanoTime(),
-                service.isServing(),
+                service.isServing() && !hasLaterTable,
                 service.names().generation()));
     }
 

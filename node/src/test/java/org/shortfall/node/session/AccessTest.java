@@ -1,6 +1,7 @@
 package org.shortfall.node.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.fill;
 
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Instrument;
@@ -52,5 +55,20 @@ class AccessTest extends WithCluster {
         assertThat(Access.only("secret").grantOf("secret").get().refusalOf(Role.PRICES))
                 .isNull();
         assertThat(Access.only("secret").grantOf("secre").get().roles()).isEmpty();
+    }
+
+    @Test
+    void aNodeWhoseOwnCredentialsAreRefusedDoesNotBlameItsCallers() {
+        ShortfallClient gateway = cluster.open(
+                ClientOptions.ofNode(cluster.folder, cluster.folder.config().node("a1"))
+                        .withTimeout(Duration.ofMillis(300)));
+
+        FakeCluster.await(() -> {
+            Throwable failure = catchThrowable(gateway.submit(fill(1, second, 1))::join);
+            assertThat(ShortfallException.is(Reason.UNAVAILABLE, failure))
+                    .as("%s", failure)
+                    .isTrue();
+            return failure.getMessage().contains("other credentials");
+        });
     }
 }

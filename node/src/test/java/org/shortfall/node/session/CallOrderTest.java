@@ -7,6 +7,7 @@ import static org.shortfall.node.session.FakeCluster.await;
 import static org.shortfall.node.session.FakeCluster.fill;
 
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Handler;
@@ -26,6 +28,7 @@ import org.shortfall.client.StreamEvent;
 import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.LoadNotice;
@@ -231,5 +234,32 @@ class CallOrderTest extends WithCluster {
                 .filter(at -> saved.get(at) instanceof LoadNotice)
                 .mapToObj(at -> at + (((LoadNotice) saved.get(at)).ended() ? " ended" : " begun"))
                 .toList();
+    }
+
+    @Test
+    void whatMayDependOnABustWaitsForItsAcknowledgementThoughThereIsOneShard(@TempDir Path folder) throws Exception {
+        try (FakeCluster single = new FakeCluster(folder, 1)) {
+            ShortfallClient client = single.pinned();
+            FakeNode node = single.node("a1");
+            Input bust = new FillBust("venue", 2, fill(1, first, 1));
+            for (boolean isOneList : List.of(true, false)) {
+                Input close = new CloseSource("list " + isOneList);
+                node.holding = true;
+                CompletableFuture<?> both = isOneList
+                        ? client.submitAll(List.of(bust, close))
+                        : CompletableFuture.allOf(client.submit(bust), client.submit(close));
+                Runnable acknowledgement = node.heldReplies.take();
+                node.holding = false;
+                // Another thread's fill follows whatever has been sent.
+                CompletableFuture.runAsync(
+                                () -> client.submit(fill(3, first, 1)).join())
+                        .join();
+                assertThat(single.shard(1).saved()).doesNotContain(close);
+
+                acknowledgement.run();
+                both.join();
+                assertThat(single.shard(1).saved()).contains(close);
+            }
+        }
     }
 }

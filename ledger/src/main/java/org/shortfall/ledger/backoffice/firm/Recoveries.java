@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.backoffice.flags.Gaps;
+import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Restoration;
@@ -35,12 +38,26 @@ public final class Recoveries implements Section {
 
     public void take(Restoration restoration) {
         if (state.versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
-            state.tokens.revokeAll();
             state.exchange.onRecovery();
             state.ownership.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
             open = true;
             all.add(new Lineage.Recovery(restoration.id(), state.progress.position()));
+            endTokens();
+        }
+    }
+
+    /** Another shard's gateway books into this one for any token that its own shard trusts, so the others must end them too. */
+    private void endTokens() {
+        List<RevokeToken> ended = state.tokens.revokeAll();
+        // With several shards, a token was either carried from the deciding one, or issued before a fork.
+        boolean hasOtherShards = state.progress.tag().shard() != FirmOrder.DECIDING_SHARD
+                || state.propagation.accepted() > 0
+                || state.ownership.hasForked();
+        if (!ended.isEmpty() && hasOtherShards && state.versions.has(RuleChange.RECOVERIES_END_TOKENS_EVERYWHERE)) {
+            Acceptance batch = new Acceptance(state, true);
+            ended.forEach(revocation -> batch.add(revocation, Verdict.SAVED));
+            var _ = batch.finish();
         }
     }
 
