@@ -15,10 +15,13 @@ public interface Clearance {
 
     ClearedIds instruments();
 
-    /** The earliest time that a fill may have. This and the next stand until an input goes to the back office. */
+    /** A fill from this time on is later than every dated input. This and the next stand until an input goes to the back office. */
     long earliestNs();
 
     long latestNs();
+
+    /** For a fill from before {@link #earliestNs}: whether no later dated input concerns its account, its name or its instrument. */
+    boolean clearsEarlier(int account, int spelling, int instrument, long timeNs);
 
     /** Returns the first of these rows whose price is not cleared, or else {@code to}. They are cleared in every other way. */
     int clearPrices(FillRows rows, int from, int to);

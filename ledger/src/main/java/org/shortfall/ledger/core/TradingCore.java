@@ -91,13 +91,15 @@ public final class TradingCore {
         int row = from;
         while (row < to
                 && rows.hasEveryId(row)
-                && timesNs[row] >= earliestNs
                 && timesNs[row] <= latestNs
                 && (rows.spellings[row] == rows.instruments[row]
                         || !names.formerOwners.endsInMerger(rows.spellings[row]))
                 && (!hasReferred || names.meaning(rows.spellings[row]) == rows.instruments[row])
                 && (accounts.has(rows.accounts[row]) || clearAccount(rows.accounts[row]))
-                && (instruments.has(rows.instruments[row]) || clearInstrument(rows.instruments[row]))) {
+                && (instruments.has(rows.instruments[row]) || clearInstrument(rows.instruments[row]))
+                && (timesNs[row] >= earliestNs
+                        || clearance.clearsEarlier(
+                                rows.accounts[row], rows.spellings[row], rows.instruments[row], timesNs[row]))) {
             row++;
         }
         return clearance.clearPrices(rows, from, row);

@@ -124,7 +124,12 @@ public final class FormerNames implements Section {
     }
 
     private static @Nullable Former at(List<Former> names, long timeNs) {
-        return names.stream().filter(name -> timeNs < name.untilNs).findFirst().orElse(null);
+        for (Former name : names) {
+            if (timeNs < name.untilNs) {
+                return name;
+            }
+        }
+        return null;
     }
 
     private static List<Former> join(List<Former> first, List<Former> second) {

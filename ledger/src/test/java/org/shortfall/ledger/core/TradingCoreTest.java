@@ -104,9 +104,57 @@ class TradingCoreTest {
     @Test
     void liveFillsAmongEveryKindOfAction() {
         for (int seed = 0; seed < 300; seed++) {
-            compare(new Day(seed).bodies(), seed);
+            compare(new Day(seed, 0).bodies(), seed);
         }
         assertThat(bookedByCore).isGreaterThan(10_000);
+    }
+
+    @Test
+    void aBacklogAmongEveryKindOfAction() {
+        int first = Integer.getInteger("firstSeed", 0);
+        for (int seed = first; seed < first + Integer.getInteger("seeds", 300); seed++) {
+            compare(new Day(seed, 20).bodies(), seed);
+        }
+        assertThat(bookedByCore).isGreaterThan(10_000);
+    }
+
+    /** A backlog drains at the peak only if the core books it. */
+    @Test
+    void laterInputsAboutOtherAccountsAndStocksLeaveABacklogToTheCore() {
+        long nowNs = 1_790_000_000 * SECOND;
+        long beforeNs = nowNs - 600 * SECOND;
+        String call = INSTRUMENTS.get(3);
+        List<Input> definitions = List.of(
+                Inputs.account("A", 1_000),
+                Instrument.stock("X", 100 * ONE),
+                Instrument.stock("Y", 100 * ONE),
+                Instrument.option(call, Kind.CALL, 5 * ONE, "X", 100 * ONE));
+        List<Input> later = List.of(
+                new CutOff("B", nowNs, true),
+                Inputs.account("B", 1_000),
+                Inputs.account("C", 1_000),
+                new Dividend("agent", 1, "Y", ONE, nowNs - SECOND),
+                new Split("agent", 2, "Y", 2, 1, nowNs, nowNs),
+                new SymbolChange("Y", "Z", nowNs));
+        List<Fill> backlog = new ArrayList<>();
+        for (int age = 60; age > 10; age--) {
+            backlog.add(new Fill("venue", 100 + age, "A", "", "X", 1, 100 * ONE, nowNs - age * SECOND));
+            backlog.add(new Fill("venue", 200 + age, "A", "", call, 1, 5 * ONE, nowNs - age * SECOND));
+        }
+
+        compare(
+                List.of(
+                        new EntryTime(beforeNs),
+                        new Records(1, definitions),
+                        Inputs.epoch(0, 100, beforeNs),
+                        new Records(2, List.of(new Fill("venue", 1, "A", "", "X", 1, 100 * ONE, beforeNs))),
+                        new EntryTime(nowNs),
+                        Inputs.epoch(0, 100, nowNs),
+                        new Records(3, later),
+                        Inputs.fills(backlog)),
+                0);
+
+        assertThat(bookedByCore).isEqualTo(backlog.size());
     }
 
     @Test
@@ -132,10 +180,12 @@ class TradingCoreTest {
     /** Batches of mostly plain fills, dated around the present, with one other input between any two. */
     private static final class Day {
         private final Random random;
+        private final int mostSecondsQueued;
         private long nowNs = 1_790_000_000 * SECOND;
         private long sequence;
 
-        Day(long seed) {
+        Day(long seed, int mostSecondsQueued) {
+            this.mostSecondsQueued = mostSecondsQueued;
             random = new Random(seed * 0x9E3779B97F4A7C15L);
         }
 
@@ -169,7 +219,8 @@ class TradingCoreTest {
             long price =
                     random.nextInt(10) == 0 ? random.nextInt(-50, 400) : instrument.equals(INSTRUMENTS.get(3)) ? 5 : 60;
             long number = random.nextInt(20) == 0 ? random.nextLong(sequence + 1) : ++sequence;
-            return new Fill("venue", number, pick(ACCOUNTS), "", instrument, 1, price * ONE, timeNs());
+            long queuedNs = mostSecondsQueued == 0 ? 0 : random.nextInt(mostSecondsQueued) * SECOND;
+            return new Fill("venue", number, pick(ACCOUNTS), "", instrument, 1, price * ONE, timeNs() - queuedNs);
         }
 
         private Input other() {

@@ -1,10 +1,14 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
 import org.shortfall.ledger.core.Clearance;
 import org.shortfall.ledger.core.ClearedIds;
 import org.shortfall.ledger.core.FillRows;
+import org.shortfall.ledger.effects.Closed;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.RuleChange;
 
 /** Every way in which {@link Bookings} and {@link Trades} would do more with a fill than book it. */
 public final class BackOfficeClearance implements Clearance {
@@ -57,6 +61,45 @@ public final class BackOfficeClearance implements Clearance {
         return Math.max(
                 Math.max(ofAccountsNs, ofActionsNs),
                 Math.max(state.names.instruments().formerOwners.latestNs(), state.arrivals.latestJoinedNs()));
+    }
+
+    /**
+     * Every fill of a backlog is older than some account's opening or some stock's dividend. If all of those were referred, the shard
+     * would book them more slowly than new ones come.
+     */
+    @Override
+    public boolean clearsEarlier(int account, int spelling, int instrument, long timeNs) {
+        return timeNs > 0
+                && state.versions.has(RuleChange.DIVIDENDS_REACH_ONLY_THEIR_TRADES)
+                && isAfterAccountsPast(account, timeNs)
+                && isAfterActions(instrument, timeNs)
+                && isAfterRenamings(spelling, instrument, timeNs);
+    }
+
+    private boolean isAfterAccountsPast(int account, long timeNs) {
+        Closed closed = state.cutOffs.of(account);
+        return !closed.coversTrade(timeNs) && !closed.coversCash(timeNs) && timeNs >= state.undated.loadedNs(account);
+    }
+
+    private boolean isAfterActions(int instrument, long timeNs) {
+        if (state.dividends.mayOwe(instrument, timeNs) || state.gapsInTerms.hasAny(instrument)) {
+            return false;
+        } else if (timeNs >= state.adjustments.latestConversionNs()) {
+            return true;
+        }
+        SplitHistory history = state.adjustments.has(instrument)
+                ? state.adjustments.of(instrument).splits()
+                : null;
+        return (history == null || history.eraAt(timeNs) == history.presentEra())
+                && !state.splits.missedOneSince(instrument, timeNs);
+    }
+
+    private boolean isAfterRenamings(int spelling, int instrument, long timeNs) {
+        InstrumentNames names = state.names.instruments();
+        return names.meaningAt(spelling, timeNs) == instrument
+                && names.formerOwners.ofInstrument(instrument, timeNs) == null
+                && !(names.formerOwners.isBuyer(instrument) && names.hasBoughtSince(instrument, timeNs))
+                && !state.arrivals.mayHaveBeenAnothers(spelling, timeNs);
     }
 
     /** A later fill may show that a split's time has come. A replay that follows the postings must hear of every fill. */

@@ -310,6 +310,13 @@ public final class Dividends implements Section {
         return timeNs < latestPaidNs;
     }
 
+    /** Whether a trade of this time is paid dividends. Before version 7, another stock's dividend paid it an amount of zero. */
+    public boolean mayOwe(int instrument, long timeNs) {
+        return anyPaidAfter(timeNs)
+                && (timeNs < latestPaidNs(instrument)
+                        || !state.versions.has(RuleChange.DIVIDENDS_REACH_ONLY_THEIR_TRADES));
+    }
+
     /** Whether a price of this time must be lowered. A live tick stops at the first comparison. */
     public boolean anyPaidAfter(int instrument, long timeNs) {
         return anyPaidAfter(timeNs)

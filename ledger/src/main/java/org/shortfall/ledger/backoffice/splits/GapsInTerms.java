@@ -63,6 +63,10 @@ public final class GapsInTerms implements Section {
         }
     }
 
+    public boolean hasAny(int option) {
+        return !byOption.isEmpty() && byOption.containsKey(option);
+    }
+
     private boolean isResized(int option, long timeNs, Gap gap) {
         Adjustment history = state.adjustments.of(option);
         Instrument present = state.instruments.given(option);

@@ -96,8 +96,11 @@ public final class UnlabelledMovements {
 
     /** The account's holding at this time has changed, and so has what the instrument's later dividends owe it. */
     void held(int account, int instrument, long timeNs) {
-        if (state.dividends.anyPaidAfter(timeNs) && hasAnySince(account, timeNs)) {
-            int buyer = state.names.instruments().survivor(instrument);
+        if (!state.dividends.anyPaidAfter(timeNs)) {
+            return;
+        }
+        int buyer = state.names.instruments().survivor(instrument);
+        if ((buyer != instrument || state.dividends.mayOwe(instrument, timeNs)) && hasAnySince(account, timeNs)) {
             review(
                     account,
                     _ -> true,
