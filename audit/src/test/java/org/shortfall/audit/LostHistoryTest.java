@@ -1,5 +1,10 @@
 package org.shortfall.audit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Inputs.account;
@@ -113,6 +118,53 @@ class LostHistoryTest {
         assertThatThrownBy(() -> Audit.of(archive, null).recompute(26))
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("a recovery may have lost");
+    }
+
+    @Test
+    void aPositionThatARecoveryLostIsRefusedAndItsNeighboursAreAnswered() {
+        long after;
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(OPENING);
+            files.commit(payment(1, 2));
+            files.commit(new Restoration(1_800_000_000));
+            after = files.commit(payment(2, 2));
+        }
+
+        requireEquity(2, "2");
+        requireEquity(after - 1, "2");
+        requireEquity(after, "4");
+        assertThatThrownBy(() -> requireEquity(3, "2"))
+                .isInstanceOf(StorageException.class)
+                .hasMessage("a recovery lost position 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsDroppedWhileTheArchiveIsNotMounted(boolean leavesFolder, @TempDir Path mounts) throws IOException {
+        archive = mounts.resolve("archive");
+        Path away = mounts.resolve("away");
+        StorageOptions options = StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(archive));
+        List<StorageException> failures = new ArrayList<>();
+        try (NodeFiles files = new NodeFiles(data, options)) {
+            files.openArchive(failures::add);
+            files.commit(OPENING);
+            Files.move(archive, away);
+            if (leavesFolder) {
+                Files.createDirectory(archive);
+            }
+            for (int number = 1; number <= INPUTS; number++) {
+                files.commit(payment(number, 2));
+                if (number == 75) {
+                    Files.move(archive, mounts.resolve("hidden"));
+                    Files.move(away, archive);
+                } else if (number % 10 == 0) {
+                    files.snapshot();
+                }
+            }
+        }
+
+        requireEquity(2, "2");
+        assertThat(failures).isNotEmpty().allMatch(failure -> failure.toString().contains("mount it"));
     }
 
     private void rebuild(boolean inRecovery) {

@@ -1,5 +1,7 @@
 package org.shortfall.audit;
 
+import org.shortfall.storage.StorageException;
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,9 +46,13 @@ final class NodeFiles implements AutoCloseable {
     }
 
     void openArchive() {
-        folder.archiveOn(Runnable::run, _ -> {}, failure -> {
+        openArchive(failure -> {
             throw failure;
         });
+    }
+
+    void openArchive(Consumer<StorageException> onFailure) {
+        folder.archiveOn(Runnable::run, _ -> {}, onFailure);
     }
 
     /** Returns the position after the body. */

@@ -1,9 +1,12 @@
 package org.shortfall.ledger;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.shortfall.protocol.Activation;
+import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Booking;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dismissal;
@@ -12,41 +15,75 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Restoration;
 
-/** A recovery gives out again the positions by which an operator names an input. */
+/** Operators and clients name inputs by their positions, so a recovery must give out none that the lost history had. */
 class RecoveredPositionsTest {
-    private final Rig rig = new ShardPair().first.rig;
+    private static final long NOW_S = 1_800_000_000;
+    private static final GapDismissal END = new GapDismissal(GapDismissal.RECOVERY, "o", "done");
 
-    @Test
-    void aLostHistorysDismissalDropsNoFillThatHasItsPositionNow() {
-        long kept = suspend(1);
-        rig.apply(new Restoration(1_800_000_000));
-        long reused = suspend(2);
+    @ParameterizedTest
+    @CsvSource({"V6,true,SAVED,0", "V7,true,REFUSED,1", "V7,false,REFUSED,1"})
+    void aLostHistorysDismissalDropsNoOtherFill(Version version, boolean hasEnded, Outcome outcome, int left) {
+        long lost = suspend(shard(version), 1);
+        Desk recovered = shard(version);
+        recovered.rig.apply(new Restoration(NOW_S));
+        suspend(recovered, 2);
+        if (hasEnded) {
+            recovered.send(END);
+        }
+        recovered.restart();
 
-        assertThat(rig.apply(
-                                new Dismissal("A", reused, "o", "test"),
-                                new Booking("A", reused, "o", "late"),
-                                new Dismissal("A", kept, "o", "test"))
-                        .outcomes())
-                .containsExactly(Outcome.REFUSED, Outcome.REFUSED, Outcome.SAVED);
+        assertThat(recovered.send(dismissal(lost))).isEqualTo(outcome);
+        assertThat(recovered.rig.suspense()).hasSize(left);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A dismissal does not say which history its position is of",
-            withExceptions = AssertionError.class)
-    void norOnceTheRecoveryHasBeenDismissed() {
-        rig.apply(new Restoration(1_800_000_000));
-        long reused = suspend(1);
-        rig.apply(new GapDismissal(GapDismissal.RECOVERY, "o", "done"));
+    void positionsThatWereKeptOrAreNewServeWhileTheRecoveryIsOpen() {
+        Desk desk = shard(Version.CURRENT);
+        long kept = suspend(desk, 1);
+        desk.rig.apply(new Restoration(NOW_S));
+        long fresh = suspend(desk, 2);
+        desk.rig.apply(new Restoration(NOW_S));
 
-        assertThat(rig.apply(new Dismissal("A", reused, "o", "from the lost history"))
-                        .outcomes())
-                .containsExactly(Outcome.REFUSED);
+        assertThat(desk.refusal(new Booking("A", kept + 1, "o", "late"))).contains("a recovery lost position");
+        Applied applied = desk.rig.apply(dismissal(kept), dismissal(fresh));
+        assertThat(applied.outcomes()).containsExactly(Outcome.SAVED, Outcome.SAVED);
+        assertThat(applied.tag().position()).isEqualTo(fresh + 3);
     }
 
-    private long suspend(long number) {
-        return rig.apply(new Fill("venue", number, "A", "", "UNDEFINED", 1, Decimals.ONE, 0))
-                .tag()
-                .position();
+    @Test
+    void aSecondRecoveryFromOneBackupSkipsThePositionsOfTheFirst() {
+        Desk first = shard(Version.CURRENT);
+        first.rig.apply(new Restoration(NOW_S));
+        Desk second = shard(Version.CURRENT);
+        second.rig.apply(new Restoration(NOW_S + 60));
+        suspend(second, 2);
+
+        assertThat(second.send(dismissal(suspend(first, 1)))).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void aRecoveryUnderVersion6SkipsTheRestAtTheUpgrade() {
+        Desk desk = shard(Version.V6);
+        desk.rig.apply(new Restoration(NOW_S));
+        long reused = suspend(desk, 1);
+        desk.rig.apply(new Activation(Version.V7));
+        desk.restart();
+
+        assertThat(desk.refusal(dismissal(reused))).contains("out again");
+        desk.send(END);
+        assertThat(desk.refusal(dismissal(reused + 5))).contains("a recovery lost position");
+        assertThat(desk.send(dismissal(reused))).isEqualTo(Outcome.SAVED);
+    }
+
+    private static Desk shard(Version version) {
+        return new ShardPair(version).first;
+    }
+
+    private static Dismissal dismissal(long position) {
+        return new Dismissal("A", position, "o", "test");
+    }
+
+    private static long suspend(Desk desk, long number) {
+        return desk.rig.apply(new Fill("venue", number, "A", "", "UNDEFINED", 1, Decimals.ONE, 0)).tag().position();
     }
 }

@@ -1,5 +1,7 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.adjustment;
 import static org.shortfall.ledger.ContractDesk.call;
@@ -196,6 +198,48 @@ class RecoveredShardTest {
         again(renaming);
 
         assertAlike("Y");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V6,false", "V7,true"})
+    void aRateComesBackWithARowThatIsSupersededInAnotherColumn(Version version, boolean agree) {
+        ShardPair pair = new ShardPair(version);
+        Input morning = Rows.terms("X long_rate=0.9 short_rate=0.3 stated_at=10");
+        Input edit = Rows.terms("X short_rate=0.6 stated_at=15");
+        pair.decide(20, morning, edit);
+        pair.lose();
+        pair.second.rig.apply(new Restoration(65));
+
+        assertThat(pair.decide(70, morning, edit).outcomes()).containsExactly(Outcome.REFUSED, Outcome.DUPLICATE);
+        pair.carry();
+
+        assertThat(pair.second.rig.margin("A").requirement().equals(pair.first.rig.margin("A").requirement())).isEqualTo(agree);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V6,REFUSED,307", "V7,SAVED,3007"})
+    void aWithdrawalThatTheDecidingShardLostUndoesItsSplit(Version version, Outcome outcome, long shares) {
+        Input announced = split(1, 1, 10, 50, 20);
+        Input withdrawal = split(2, 10, 1, 50, 30);
+        ShardPair before = new ShardPair(version);
+        before.decide(30, announced, withdrawal);
+        before.carry();
+        before.second.clock(60);
+        ShardPair after = new ShardPair(version);
+        after.decide(20, announced);
+        after.lose();
+        after.first.rig.apply(new Restoration(1_800_000_000));
+        after.first.clock(60);
+        after.first.fill("A", "X", 7, "100", 55);
+
+        assertThat(after.decide(70, announced, withdrawal).outcomes()).containsExactly(Outcome.DUPLICATE, outcome);
+        assertThat(after.decide(70, split(3, 10, 1, 50, 70), split(4, 1, 10, 50, 70)).outcomes()).containsOnly(Outcome.REFUSED);
+        after.first.rig.ledger.propagation().toSend(0).forEach(before.second.rig::apply);
+        after.first.restart();
+
+        assertThat(after.first.quantity("A", "X")).isEqualTo(shares);
+        assertThat(doubts(after.first, "A").contains(LATE_SPLIT)).isEqualTo(outcome == Outcome.SAVED);
+        assertThat(before.second.quantity("A", "X")).isEqualTo(3000);
     }
 
     private Map<Integer, String> objections(Input input) {

@@ -149,7 +149,7 @@ final class DataFolders {
     private static FileDisk openArchive(Path archive, NodeConfig node) {
         // A mount that is dead holds the archive's thread up here, so the log names it first.
         LOG.info("{} opens its archive, {}", node.name(), archive);
-        FileDisk disk = FileDisk.open(archive);
+        FileDisk disk = FileDisk.open(archive.toAbsolutePath().normalize());
         closeToOthers(archive);
         return disk;
     }

@@ -16,6 +16,9 @@ final class ArchiveFolder {
     /** An empty file, for a run that has no other yet. */
     private static final String BEGUN = "begun";
 
+    /** A data folder has one such empty file for each place in which it has had an archive. */
+    private static final String MARKER = "archived-in-";
+
     private final Disk disk;
 
     private ArchiveFolder(Disk disk) {
@@ -23,12 +26,21 @@ final class ArchiveFolder {
     }
 
     static ArchiveFolder open(Disk disk, FolderIdentity owner, Disk folder) {
-        if (!disk.exists(IdentityFile.NAME)) {
+        ArchiveFolder archive = new ArchiveFolder(disk);
+        boolean isKnown = folder.exists(archive.marker());
+        if (isKnown) {
+            archive.requireMounted();
+        }
+        if (!isKnown && !disk.exists(IdentityFile.NAME)) {
             new IdentityFile(owner, Origin.ARCHIVE).write(disk);
         } else if (IdentityFile.readOwn(disk, owner).origin() != Origin.ARCHIVE) {
             throw new StorageException(disk + " is a data folder, so it can't be the archive");
         }
         disk.syncFolder();
+        if (!isKnown) {
+            folder.create(archive.marker()).close();
+        }
+        folder.syncFolder();
         List<ArchiveRun> runs = ArchiveRun.list(disk);
         runs.forEach(PendingFile::deleteLeftovers);
         if (!runs.isEmpty() && hasLeft(runs.getLast(), folder)) {
@@ -38,7 +50,24 @@ final class ArchiveFolder {
                 file.publish();
             }
         }
-        return new ArchiveFolder(disk);
+        return archive;
+    }
+
+    /** An empty mount point looks like a new archive, and what is copied there is hidden once the true one is back. */
+    void requireMounted() {
+        if (!disk.exists(IdentityFile.NAME)) {
+            throw new StorageException(
+                    "%s is not the archive that this node has used: mount it. If that is lost for good, delete %s from the data folder"
+                            .formatted(disk, marker()));
+        }
+    }
+
+    static boolean isMarker(String name) {
+        return name.startsWith(MARKER);
+    }
+
+    private String marker() {
+        return MARKER + Integer.toHexString(disk.toString().hashCode());
     }
 
     private static boolean hasLeft(Disk run, Disk folder) {

@@ -72,6 +72,7 @@ final class Archiver {
             start(
                     archive -> {
                         copy.accept(archive);
+                        archive.requireMounted();
                         kept = name;
                     },
                     onKept);
@@ -85,6 +86,7 @@ final class Archiver {
             copying.execute(() -> {
                 try {
                     opened = opened == null ? opener.get() : opened;
+                    opened.requireMounted();
                     copy.accept(opened);
                 } catch (StorageException e) {
                     opened = null;

@@ -89,6 +89,12 @@ public final class TagCounter implements Section {
         epoch = Math.max(epoch + 1, least);
     }
 
+    /** Takes one position, which is at least the given one. */
+    public void jumpTo(long least) {
+        nextInput();
+        position = Math.max(position, least);
+    }
+
     public long position() {
         return position;
     }

@@ -3,7 +3,7 @@ package org.shortfall.protocol.service;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The recoveries that a journal has been through, oldest first. After each, it uses the lost positions again. */
+/** The recoveries that a journal has been through, oldest first. */
 public record Lineage(List<Recovery> recoveries) {
     /** One recovery, and the last position that it did not lose. */
     public record Recovery(long id, long lastKept) {}

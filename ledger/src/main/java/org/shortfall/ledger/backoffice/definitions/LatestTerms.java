@@ -30,8 +30,21 @@ import org.shortfall.protocol.Records;
  * corporate actions.
  */
 public final class LatestTerms {
-    /** What was applied, which lacks any superseded columns of the input that was sent. */
-    public record Taken(Input input, Verdict verdict) {}
+    /**
+     * What was applied, which lacks any superseded columns of the input that was sent.
+     *
+     * @param stands whether that much holds here, even if the sender hears only that the other columns do not
+     */
+    public record Taken(Input input, Verdict verdict, boolean stands) {
+        public Taken(Input input, Verdict verdict) {
+            this(input, verdict, verdict.holds());
+        }
+
+        /** A shard that was recovered may lack what is only a repeat here. */
+        public Verdict forOtherShards() {
+            return stands && !verdict.holds() ? Verdict.DUPLICATE : verdict;
+        }
+    }
 
     private static final String SAVED_IN_PART = "the rest was saved, but ";
 
@@ -140,7 +153,7 @@ public final class LatestTerms {
         if (!taken.verdict().holds()) {
             return taken;
         } else if (taken.verdict().outcome() == Outcome.DUPLICATE) {
-            return new Taken(taken.input(), Verdict.refused(withheld.reason()));
+            return new Taken(taken.input(), Verdict.refused(withheld.reason()), carriesRest(plain));
         }
         String also = taken.verdict().reason();
         return new Taken(
@@ -185,7 +198,11 @@ public final class LatestTerms {
         } else if (!later.isEmpty() && later.equals(row.changed())) {
             Verdict superseded = Verdict.superseded(describe(row, later, heldNs));
             renew(row, id, renewed, timeNs, isDated);
-            return new Taken(plain, superseded);
+            if (!carriesRest(plain) || later.containsAll(row.stated())) {
+                return new Taken(plain, superseded);
+            }
+            Input repeat = withTime(row.without().apply(later), statedNs, id);
+            return new Taken(repeat, superseded, apply.apply(repeat).holds());
         }
         Input rest = row.without().apply(later);
         Verdict verdict = apply.apply(withTime(rest, statedNs, id));
@@ -230,6 +247,10 @@ public final class LatestTerms {
         PriceOverride standing = state.adjustments.of(id).override();
         PriceOverride dated = standing == null ? repeat : repeat.given(repeat.instrument(), standing.timeNs());
         return restatements.idOf(dated) == id ? dated : repeat;
+    }
+
+    private boolean carriesRest(Input row) {
+        return FirmOrder.isCarried(row) && state.versions.has(RuleChange.SUPERSEDED_ROWS_ARE_CARRIED);
     }
 
     private boolean keepsTimes() {

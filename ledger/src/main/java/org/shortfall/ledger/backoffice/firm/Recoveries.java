@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,15 @@ public final class Recoveries implements Section {
     /** It puts a second of this century past every microsecond that a clock can show. */
     private static final long BATCHES_A_SECOND = 1 << 28;
 
+    /** Five times the peak of fills. Until 2106, a position still fits the 53 bits that a JSON reader keeps exactly. */
+    private static final long POSITIONS_A_SECOND = 2_000_000;
+
+    /** Two positions of which one directly follows the other. */
+    private record Jump(long from, long to) {}
+
+    /** By the recovery's id. */
+    private final Map<Long, Jump> jumps = new ConcurrentHashMap<>();
+
     private final Sections state;
     private final List<Lineage.Recovery> all = new CopyOnWriteArrayList<>();
     private volatile boolean open;
@@ -44,6 +55,7 @@ public final class Recoveries implements Section {
             open = true;
             all.add(new Lineage.Recovery(restoration.id(), state.progress.position()));
             endTokens();
+            skipLostPositions();
         }
     }
 
@@ -94,15 +106,40 @@ public final class Recoveries implements Section {
         return open;
     }
 
-    /** For an operator's word that names its input by a position. While the lost inputs are being sent again, it may mean either history's. */
+    /** Leaves behind every position of the history that the last recovery lost. After one under version 6, it does so at the upgrade. */
+    public void skipLostPositions() {
+        if (!all.isEmpty()
+                && state.versions.has(RuleChange.POSITIONS_JUMP_IN_A_RECOVERY)
+                && !jumps.containsKey(all.getLast().id())) {
+            long from = state.progress.position();
+            state.progress.jumpTo(all.getLast().id() * POSITIONS_A_SECOND);
+            jumps.put(all.getLast().id(), new Jump(from, state.progress.position()));
+            // A client's copy of the terms from the lost history would otherwise pass for current.
+            state.instruments.changes.onOtherChange();
+        }
+    }
+
+    /** Whether only a lost history can have had this position. */
+    public boolean skipped(long position) {
+        return jumps.values().stream().anyMatch(jump -> jump.from < position && position < jump.to);
+    }
+
+    /** For an operator's word that names its input by a position. */
     public void requireUnambiguous(long position) {
-        if (open
-                && position > all.getLast().lastKept()
-                && state.versions.has(RuleChange.NO_POSITIONS_DURING_A_RECOVERY)) {
+        if (skipped(position)) {
+            throw new InvalidInputException("a recovery lost position " + position
+                    + ". If its input has been sent again, take the new position from the list of doubts");
+        } else if (open && wasGivenOutAgain(position)) {
             throw new InvalidInputException(
                     "a recovery gave position " + position
                             + " out again, so it may now be another input's. Dismiss the gap 'recovery' first, and then take the position from the list of doubts");
         }
+    }
+
+    /** Between a recovery under version 6 and the upgrade, the shard went on counting from its backup. */
+    private boolean wasGivenOutAgain(long position) {
+        Jump jump = jumps.get(all.getLast().id());
+        return jump != null && all.getLast().lastKept() < position && position <= jump.from;
     }
 
     /** Says whether that ended anything. */
@@ -115,14 +152,22 @@ public final class Recoveries implements Section {
     @Override
     public Items freeze() {
         boolean isOpen = open;
-        return Items.of(
-                List.copyOf(all),
-                (each, out) -> out.i64(each.id()).varint(each.lastKept()).bool(isOpen));
+        Map<Long, Jump> frozen = Map.copyOf(jumps);
+        return Items.of(List.copyOf(all), (each, out) -> {
+            out.i64(each.id()).varint(each.lastKept()).bool(isOpen);
+            Jump jump = frozen.get(each.id());
+            if (jump != null) {
+                out.varint(jump.from).varint(jump.to);
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
         all.add(new Lineage.Recovery(item.i64(), item.varint()));
         open = item.bool();
+        if (item.remaining() > 0) {
+            jumps.put(all.getLast().id(), new Jump(item.varint(), item.varint()));
+        }
     }
 }
