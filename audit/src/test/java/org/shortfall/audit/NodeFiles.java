@@ -1,10 +1,9 @@
 package org.shortfall.audit;
 
-import org.shortfall.storage.StorageException;
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.shortfall.consensus.LogRecords;
 import org.shortfall.ledger.Rig;
 import org.shortfall.model.Version;
@@ -19,6 +18,7 @@ import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.Journal;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotWriter;
+import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
 
 /** Writes a data folder as a node would, with one body to an entry. It stays open, as a running node's does. */

@@ -1,18 +1,18 @@
 package org.shortfall.ledger;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.shortfall.protocol.Activation;
-import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Booking;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Restoration;
 
 /** Operators and clients name inputs by their positions, so a recovery must give out none that the lost history had. */
@@ -84,6 +84,9 @@ class RecoveredPositionsTest {
     }
 
     private static long suspend(Desk desk, long number) {
-        return desk.rig.apply(new Fill("venue", number, "A", "", "UNDEFINED", 1, Decimals.ONE, 0)).tag().position();
+        return desk.rig
+                .apply(new Fill("venue", number, "A", "", "UNDEFINED", 1, Decimals.ONE, 0))
+                .tag()
+                .position();
     }
 }

@@ -1,7 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Outcome;
-import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.ContractDesk.adjustment;
 import static org.shortfall.ledger.ContractDesk.call;
@@ -32,10 +30,12 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Restoration;
 
 /** The second shard loses all that the first has decided since they opened, and is given it again. */
@@ -213,7 +213,12 @@ class RecoveredShardTest {
         assertThat(pair.decide(70, morning, edit).outcomes()).containsExactly(Outcome.REFUSED, Outcome.DUPLICATE);
         pair.carry();
 
-        assertThat(pair.second.rig.margin("A").requirement().equals(pair.first.rig.margin("A").requirement())).isEqualTo(agree);
+        assertThat(pair.second
+                        .rig
+                        .margin("A")
+                        .requirement()
+                        .equals(pair.first.rig.margin("A").requirement()))
+                .isEqualTo(agree);
     }
 
     @ParameterizedTest
@@ -233,7 +238,9 @@ class RecoveredShardTest {
         after.first.fill("A", "X", 7, "100", 55);
 
         assertThat(after.decide(70, announced, withdrawal).outcomes()).containsExactly(Outcome.DUPLICATE, outcome);
-        assertThat(after.decide(70, split(3, 10, 1, 50, 70), split(4, 1, 10, 50, 70)).outcomes()).containsOnly(Outcome.REFUSED);
+        assertThat(after.decide(70, split(3, 10, 1, 50, 70), split(4, 1, 10, 50, 70))
+                        .outcomes())
+                .containsOnly(Outcome.REFUSED);
         after.first.rig.ledger.propagation().toSend(0).forEach(before.second.rig::apply);
         after.first.restart();
 

@@ -63,7 +63,9 @@ enum SetAside {
         }
         evidence.syncFolder();
         shareReports(disk, evidence);
-        filesBut(marker(), disk).stream().filter(name -> !ArchiveFolder.isMarker(name)).forEach(name -> disk.rename(name, folderName() + "/" + name));
+        filesBut(marker(), disk).stream()
+                .filter(name -> !ArchiveFolder.isMarker(name))
+                .forEach(name -> disk.rename(name, folderName() + "/" + name));
         evidence.syncFolder();
         disk.syncFolder();
         disk.rename(marker(), folderName() + "/" + IdentityFile.NAME);

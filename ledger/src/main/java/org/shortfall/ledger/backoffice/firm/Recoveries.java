@@ -1,8 +1,8 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.backoffice.flags.Gaps;
