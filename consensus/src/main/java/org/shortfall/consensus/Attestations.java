@@ -40,7 +40,8 @@ final class Attestations {
                 || voter.partnership().missingPartner() != Sequencer.NOBODY
                 || roles.sites().missesPairedSite()
                 || standstill.isInDoubt()
-                || (roles.leader() == Sequencer.NOBODY && hasWitnessThatIs(Trust.UNVERIFIED))
+                || (roles.leader() == Sequencer.NOBODY
+                        && (hasWitnessThatIs(Trust.UNVERIFIED) || standstill.mayHoldUpAWitness()))
                 || needsDamagedWitness();
     }
 

@@ -56,8 +56,16 @@ final class Standstill {
         return !partners.isEmpty();
     }
 
+    /** A witness does not tell its node that it has turned a partner away, so the node goes by the partners that it hears waiting. */
+    boolean mayHoldUpAWitness() {
+        return voter.quorum().hasWitnesses()
+                && voter.links().stream()
+                        .anyMatch(
+                                link -> isPartner(link.peer()) && link.audible() && link.peerTrust() != Trust.VERIFIED);
+    }
+
     private boolean admitsGreeting(Link link, Hello hello) {
-        if (hello.boot() != link.peerBoot() && !hasDiskThatKnowsThisBoot(hello)) {
+        if (hello.boot() != link.peerBoot() && !hasDiskThatWouldRemember(link, hello)) {
             refused = link.peer();
             return false;
         } else if (link.isEchoedBy(hello)) {
@@ -88,11 +96,18 @@ final class Standstill {
                 && Quorum.siteOf(peer) != Quorum.siteOf(voter.self());
     }
 
-    private boolean hasDiskThatKnowsThisBoot(Hello hello) {
+    private boolean hasDiskThatWouldRemember(Link link, Hello hello) {
         Provenance said = hello.provenance();
-        return hello.trust() != Trust.DAMAGED
-                && (said == null
-                        ? !voter.fencing().isOn()
-                        : said.latest(voter.self()).boot() == voter.fencing().ownBoot);
+        if (hello.trust() == Trust.DAMAGED) {
+            return false;
+        } else if (said == null) {
+            return !voter.fencing().isOn();
+        }
+        // A member that has been dark since before this boot knows only an earlier one. It would know a successor too,
+        // since with
+        // the partner stopped, none could have started without it.
+        Incarnation known = said.latest(voter.self());
+        return known.boot() == voter.fencing().ownBoot
+                || (!link.everHeard() && known.number() != 0 && !voter.quorum().hasWitnesses());
     }
 }

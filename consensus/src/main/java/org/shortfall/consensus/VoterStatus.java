@@ -151,7 +151,10 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
             return "its parent shard to record that this one begins, which takes "
                     + (isOfNine() ? "this one's voters at all three sites" : "two of this one's nodes");
         }
-        if (isOfNine()) {
+        if (isOfNine() && voter.standing().verified() && standstill.mayHoldUpAWitness()) {
+            return "%s. If this lasts, a witness at this site may have stood still while the paired site lost its disks. Unless it was replaced meanwhile, attest %s"
+                    .formatted(sites().whyNoLeader(), voter.host().nameOf(Quorum.siteOf(voter.self())));
+        } else if (isOfNine()) {
             return sites().whyNoLeader();
         }
         if (links.stream().allMatch(Link::audible)

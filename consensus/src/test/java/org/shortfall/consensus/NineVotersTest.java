@@ -169,6 +169,23 @@ class NineVotersTest {
         assertThat(farBytes[1]).isLessThan(farBytes[0] * 11 / 10);
     }
 
+    @Test
+    void aNodeNamesTheWaitOfWitnessesThatStoodStillAndAttestingItEndsThat() {
+        SimCluster cluster = paired(1);
+        site(B).forEach(cluster::crash);
+        site(A).skip(1).forEach(witness -> cluster.node(witness).pause(1500 * MS));
+        cluster.runMs(2000);
+        site(B).forEach(voter -> cluster.restartWith(voter, SimDisk.empty()));
+        cluster.runMs(5000);
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+        assertThat(cluster.status(A).waitingFor()).contains("stood still", "attest");
+        assertThat(cluster.sequencer(A).canBeAttested()).isTrue();
+
+        cluster.node(A).run(() -> cluster.sequencer(A).attest(0));
+
+        cluster.awaitCommits();
+    }
+
     private static long farBytesOfASecond(int voters) {
         SimCluster cluster = loaded(1, voters);
         cluster.payloadBytes = 10_000;

@@ -200,6 +200,24 @@ class ReplacedMachineTest {
     }
 
     @Test
+    void aPauseAfterThePartnerHasStoppedCostsNoVouchingForTheThirdSitesOwnDisk() {
+        pairWithoutC();
+        cluster.restart(A);
+        cluster.awaitHealthy();
+        cluster.runMs(1000);
+        cluster.crash(B);
+        cluster.runMs(2000);
+        cluster.node(A).run(() -> cluster.sequencer(A).attest(0));
+        cluster.node(A).pause(1500 * MS);
+        cluster.runMs(2000);
+
+        cluster.start(C);
+        cluster.runMs(3000);
+
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @Test
     void aReplacementWaitsUntilBothPeersHaveSyncedItsNumber() {
         cluster.started();
         cluster.node(C).stallDisk(2000 * MS);

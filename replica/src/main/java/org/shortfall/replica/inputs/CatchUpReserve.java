@@ -14,25 +14,26 @@ public final class CatchUpReserve {
     /** Longer than an auction's burst. */
     private static final long SAMPLE_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A member that is still behind after this long is too slow for its shard, which then stops waiting for it. */
+    /** A member that has not made up a tenth of what it lacks in this long is too slow for its shard, which then stops waiting for it. */
     private static final long LONGEST_NS = TimeUnit.SECONDS.toNanos(60);
 
     /** Members report twice a second, so one that has been silent for this long is away. */
     private static final long AWAY_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final class Member {
-        final long returnedAtNs;
+        long gainedAtNs;
+        long entriesBehindThen = Long.MAX_VALUE;
         long heardAtNs;
         long keptUpAtNs;
 
         Member(long nowNs) {
-            returnedAtNs = nowNs;
+            gainedAtNs = nowNs;
             heardAtNs = nowNs;
             keptUpAtNs = nowNs - Timing.LEFT_BEHIND_NS;
         }
 
         boolean isCatchingUp(long nowNs) {
-            return nowNs - returnedAtNs < LONGEST_NS
+            return nowNs - gainedAtNs < LONGEST_NS
                     && nowNs - heardAtNs < AWAY_NS
                     && nowNs - keptUpAtNs >= Timing.LEFT_BEHIND_NS;
         }
@@ -70,10 +71,15 @@ public final class CatchUpReserve {
         }
     }
 
-    public void onPace(int member, Pace pace, long nowNs) {
+    public void onPace(int member, Pace pace, long commitIndex, long nowNs) {
         Member known = members.get(member);
         if (known != null && Priority.LIVE.waitsFor(pace.lagNs())) {
             known.keptUpAtNs = nowNs;
+        }
+        long behind = commitIndex - pace.appliedIndex();
+        if (known != null && known.isCatchingUp(nowNs) && behind > 0 && behind < 0.9 * known.entriesBehindThen) {
+            known.gainedAtNs = nowNs;
+            known.entriesBehindThen = behind;
         }
     }
 

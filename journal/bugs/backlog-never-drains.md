@@ -1,0 +1,9 @@
+# A backlog at the peak never drained
+
+- **Found by:** The project's own records, and reproduced by a tester of the peak (a model).
+- **How it showed:** After eight faults of under 3 s, a shard booked 54,000 queued fills a second for minutes, where it takes 400,000 live ones.
+- **Cause:** The core referred every fill that was older than the latest opening, statement, dividend, split or renaming in the whole shard. Every queued fill is, so the queue went through the back office's slow path, and grew.
+- **Fix:** `Clearance.clearsEarlier` compares such a fill only with the dated inputs of its own account, name and instrument. A live fill still stops at the first comparison.
+  The back office used to pay a dividend of zero to a trade from before another stock's ex time. Both paths must leave the same state, so version 7 drops that payment, and earlier versions keep the slow path.
+- **Test:** `TradingCoreTest.laterInputsAboutOtherAccountsAndStocksLeaveABacklogToTheCore` counts the fills that the core books. `aBacklogAmongEveryKindOfAction` compares both paths' verdicts, effects and state, and passed 4,000 seeds.
+- **Cost:** A few look-ups for each queued fill.
