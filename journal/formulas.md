@@ -27,10 +27,10 @@ No clearing house's total was at hand for an option on a future. `oopDeltaMeth` 
 
 ## A stated rate that leaves no time value
 
-A European option with a month or more to run is flagged if its mark has no time value, although an ordinary volatility would give it 1% of the underlying. The figures are judgements, and were not fitted to market data.
-A floor of 8% on the implied volatility was rejected on paper, since the benchmark's long-dated chains are reported to imply about 3%. So a wrong rate that leaves some time value still passes. Put-call parity would show the true forward, and is the next thing to try.
+A European option with a month or more to run is flagged if its mark implies under half of an ordinary volatility, and that volatility would give it a time value of 1% of the underlying. The figures are judgements, and were not fitted to market data.
+A wrong rate that leaves more time value still passes. Put-call parity would show the true forward, and is the next thing to try.
 
-## Early exercise is still left out
+## Early exercise is flagged
 
 A flag for long-dated short puts in the money was the plan. A copy of the model in Python was compared with a tree of 150 steps, at 4.5%, for a fall of 15% from 100. The figures are the model's and the tree's, for one contract.
 
@@ -41,5 +41,7 @@ A flag for long-dated short puts in the money was the plan. A copy of the model 
 | 1, 0.2 | 496, 546 | 876, 917 | 1,500, 1,407 |
 | 2, 0.4 | 468, 516 | 565, 638 | 692, 813 |
 
-The error passes the model's tolerance of 25 at six months, and out of the money. A flag that is right would be on most sellers of puts on an ordinary day, and a narrower one would hide the rest. So none was added.
-The fix is an approximation of early exercise, in both the scalar and the vector pricer.
+The error passes the model's tolerance of 25 at six months, and out of the money. So a flag by age and moneyness would hide much of it.
+`EarlyExercise` takes half of what exercising could earn until the expiry, times the option's delta after the stress move, and flags if that passes the tolerance.
+Of 5,000 random calls and puts, with rates of up to 6% and yields of up to 4%, none that was left unflagged was charged over 25 less than by the tree. About a third were flagged.
+With no stated rate nothing is flagged. Only an approximation of early exercise, in both the scalar and the vector pricer, would spare a firm the vectors.

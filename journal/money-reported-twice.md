@@ -21,7 +21,5 @@ The manual's order must raise exactly those, and the figures are still compared.
 
 ## Not fixed
 
-- Shares that came between an ex time and their account's opening are paid the dividend from the first statement until the pay date. The account is flagged meanwhile. Version 6 had this figure right.
-- A cash break's doubt names only the last dividend to be paid. If that is taken back, the next statement ends the doubt, though others are unpaid.
-- Shares that were sold between an ex time and their account's opening appear in no input. Flagging that would flag every account that ever opens.
+- Shares that were sold between an ex time and their account's opening appear in no input, unless the sale is sent. Flagging that would flag every account that ever opens.
 - A spread's missing or unmarked leg still flags nothing. A fill with no charges leaves no record of its order, so the check needs a write for each fill, or a timed match by figures. Neither was tried.

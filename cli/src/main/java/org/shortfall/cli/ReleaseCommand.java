@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
 import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Stated;
 import picocli.CommandLine.Command;
 
 @Command(name = "release", description = "End an override, so that the instrument's latest tick is its mark.")
@@ -8,7 +9,7 @@ final class ReleaseCommand extends MarkCommand {
     @Override
     protected void run() {
         submit(
-                _ -> new PriceRelease(instrument, signature.operator(), signature.reason()),
+                _ -> Stated.asEdit(new PriceRelease(instrument, signature.operator(), signature.reason())),
                 " follows its ticks again.",
                 " has no override.");
     }

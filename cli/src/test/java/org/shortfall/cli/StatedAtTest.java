@@ -31,6 +31,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.RatesChange;
+import org.shortfall.model.Stated;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
@@ -104,9 +105,11 @@ class StatedAtTest {
     }
 
     @Test
-    void aJavaCallWithOneInputIsAnEditAndAListStatesItsTime() {
+    void aJavaChangeIsDeclaredAnEditOrStatesItsTime() {
         Instant before = Instant.now().minusMillis(1);
-        assertThat(client.submit(rate("ASH", 50)).join().outcome()).isEqualTo(Outcome.SAVED);
+        assertThat(client.submit(rate("ASH", 50)).join().outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(client.submit(Stated.asEdit(rate("ASH", 50))).join().outcome())
+                .isEqualTo(Outcome.SAVED);
 
         List<Ack> undated =
                 client.submitAll(List.of(rate("ASH", 30), rate("OAK", 30))).join();

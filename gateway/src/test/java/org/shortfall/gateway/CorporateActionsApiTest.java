@@ -178,7 +178,7 @@ class CorporateActionsApiTest {
                 "splits",
                 "{'source':'deal','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2,'effective':'%s'}"
                         .formatted(Instant.now()));
-        post("symbol-changes", "{'instrument':'TARGET','new_symbol':'BUYER'}");
+        post("symbol-changes", "{'instrument':'TARGET','new_symbol':'BUYER','type':'merger'}");
         post("instruments", "{'instrument':'LAST','kind':'stock','price':'1','feed':'deal'}");
         post("positions", "{'account':'%s','instrument':'LAST','quantity':1}".formatted(account));
 

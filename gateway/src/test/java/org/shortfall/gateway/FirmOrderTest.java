@@ -44,6 +44,7 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.RatesChange;
 import org.shortfall.model.Role;
 import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.service.Query;
@@ -310,7 +311,7 @@ class FirmOrderTest {
     }
 
     private static Input rate(String stock, int percent) {
-        return InstrumentChange.ofRates(stock, RatesChange.of(percent * ONE / 100, null));
+        return Stated.asEdit(InstrumentChange.ofRates(stock, RatesChange.of(percent * ONE / 100, null)));
     }
 
     private static List<String> holdersOf(String stock) {

@@ -389,7 +389,7 @@ class StatementApiTest {
                 "splits",
                 "[{'source':'merger','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2,'effective':'%s'}]"
                         .formatted(hoursAgo(10)));
-        post("symbol-changes", "[{'instrument':'TARGET','new_symbol':'BUYER'}]");
+        post("symbol-changes", "[{'instrument':'TARGET','new_symbol':'BUYER','type':'merger'}]");
 
         JsonNode reply = post("reconcile/apply", """
             {'positions':[{'account':'AGREES','instrument':'TARGET','quantity':100},

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
@@ -281,7 +280,6 @@ class DatedNamesTest {
     }
 
     @Test
-    @ExpectedToFail("A split does not keep the name that it came under")
     void aSplitUnderAStocksNewSymbolIsNotDoubtedWhenItsOldTickerIsReused() {
         firm.stocks(30, "ELM", "LISTING");
         desk.fill("A", "ELM", 100, "30", 5);

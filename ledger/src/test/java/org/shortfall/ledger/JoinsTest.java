@@ -164,13 +164,29 @@ class JoinsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A rename with no type that follows a split is taken for a merger at that ratio",
-            withExceptions = AssertionError.class)
-    void aRenameWithNoTypeThatFollowsASplitIsRightOrFlagged() {
+    void aRenameOntoANameThatIsNewerThanASplitNeedsItsType() {
         firm.stocks(100, "OLD");
         firm.stocks(50, "NEW");
-        firm.save(split(1, "OLD", 2, 1, 50), new SymbolChange("OLD", "NEW", 100 * SECOND));
+        firm.save(split(1, "OLD", 2, 1, 50));
+
+        assertThat(desk.refusal(new SymbolChange("OLD", "NEW", 100 * SECOND))).contains("state type");
+        firm.save(RENAME);
+        firm.cutOff("A", 10);
+        firm.save(opening("A", "NEW", 100));
+        firm.complete("A");
+
+        firm.assertUnflagged("A", "NEW", 200, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two stocks that are both older than a split are taken to merge at its ratio",
+            withExceptions = AssertionError.class)
+    void aRenameWithNoTypeOntoAnOlderNameIsRightOrFlagged() {
+        firm.stocks(100, "OLD");
+        firm.stocks(50, "NEW");
+        desk.clock(2000);
+        firm.save(split(1, "OLD", 2, 1, 1050), new SymbolChange("OLD", "NEW", 1100 * SECOND));
         firm.cutOff("A", 10);
         firm.save(opening("A", "NEW", 100));
         firm.complete("A");
@@ -284,10 +300,10 @@ class JoinsTest {
     }
 
     @Test
-    @ExpectedToFail("A join forgets the identity of a dividend's second copy")
     void aDividendThatWasSavedUnderBothNamesIsADuplicateAfterTheJoin() {
         firm.stocks(50, "OLD", "NEW");
         firm.save(dividend(1, "OLD", 200), dividend(2, "NEW", 200), RENAME);
+        firm.restart();
 
         assertThat(desk.send(dividend(2, "NEW", 200))).isEqualTo(Outcome.DUPLICATE);
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
@@ -24,6 +23,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
 import org.shortfall.model.StatementAdjustment;
@@ -168,14 +168,11 @@ class LateChargesAndBustsTest {
 
         sendTotal(desk, 0, 80_000);
 
-        assertThat(desk.equity("A")).isZero();
-        assertThat(desk.rig.margin("A").reasons())
-                .extracting(reason -> reason.cause().label())
-                .contains("charge_after_statement");
+        assertThat(desk.equity("A")).isEqualByComparingTo("-500");
+        assertThat(desk.causesAfterRestart("A")).containsExactly(Reason.Cause.CHARGED_TWICE);
     }
 
     @Test
-    @ExpectedToFail(value = "The times of an order's fills are not kept", withExceptions = AssertionError.class)
     void theTotalOfAnOrderThatWasFilledAfterAStatementIsCharged() {
         Desk desk = deskWithTrades();
         desk.clock(80_000);
@@ -187,6 +184,11 @@ class LateChargesAndBustsTest {
         sendTotal(desk, 0, 80_000);
 
         assertThat(desk.equity("A")).isEqualByComparingTo("-490");
+        assertThat(desk.causesAfterRestart("A")).containsExactly(Reason.Cause.CHARGED_TWICE);
+
+        desk.clock(90_000);
+        reconcile(desk, 85_000, true, 0);
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
     }
 
     private static void sendTotal(Desk desk, int day, long second) {

@@ -6,8 +6,11 @@ import static org.shortfall.model.Reason.Cause.CONTRADICTED_RATES;
 import static org.shortfall.model.Reason.Cause.NO_MODEL_PRICE;
 import static org.shortfall.model.Reason.Cause.UNQUOTED_OPTION;
 
+import java.time.LocalDate;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,11 +22,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 
 /** The model reproduces an option's mark, or its holders are flagged. The right figures were worked out with mpmath. */
 class ModelFitsTheMarkTest {
+    private static final int CASES = 500;
     private static final String TODAY = "2027-02-19";
     private static final String MOVES = " move_down=0.08 move_up=0.06";
     private static final String INDEX = "X kind=index price=6000" + MOVES;
@@ -277,9 +282,6 @@ class ModelFitsTheMarkTest {
 
     /** The right rates are 0.045 and 0.013, at which the fund needs over 100,000. */
     @Test
-    @ExpectedToFail(
-            value = "a wrong rate that leaves some time value only changes the implied volatility",
-            withExceptions = AssertionError.class)
     void aWrongRateThatLeavesALittleTimeValueIsFlaggedToo() {
         PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT.replace("591.21", "605"));
 
@@ -287,13 +289,87 @@ class ModelFitsTheMarkTest {
                 .contains(CONTRADICTED_RATES);
     }
 
-    /** A binomial tree of 150 steps gives this mark at a volatility of 0.4, and a loss of 813 at the lowest point. */
     @Test
-    @ExpectedToFail(value = "the model leaves out the value of early exercise", withExceptions = AssertionError.class)
-    void aShortAmericanPutIsChargedWithinTheToleranceOfATree() {
-        PortfolioDesk market = new PortfolioDesk(
-                STOCK + " interest_rate=0.045", "P kind=put underlying=X strike=115 expiry=2029-02-18 price=27.35");
+    @ExpectedToFail(
+            value = "a wrong rate that leaves a credible time value only changes the implied volatility",
+            withExceptions = AssertionError.class)
+    void soIsOneThatLeavesACredibleVolatility() {
+        PortfolioDesk market = new PortfolioDesk(INDEX + " interest_rate=0", FUND, PUT.replace("591.21", "650"));
 
-        assertThat(market.requirement("portfolio", "P=-1")).isCloseTo(813, within(25.0));
+        assertThat(new FeedDesk(market).doubts(market.open("portfolio", HEDGED)))
+                .contains(CONTRADICTED_RATES);
+    }
+
+    @Test
+    void aShortAmericanOptionIsChargedWithinTheToleranceOfATreeOrFlagged() {
+        Random random = new Random(1);
+        int quiet = 0;
+        for (int i = 0; i < CASES; i++) {
+            Tree tree = new Tree(
+                    random.nextBoolean() ? 1 : -1,
+                    random.nextInt(70, 131),
+                    (int) Math.pow(2, random.nextDouble(2, 9.5)),
+                    random.nextDouble(0.15, 0.8),
+                    random.nextInt(7) / 100.0,
+                    random.nextInt(5) / 100.0);
+            PortfolioDesk market = new PortfolioDesk(
+                    STOCK + " interest_rate=" + tree.rate + " yield=" + tree.yield,
+                    String.format(
+                            Locale.ROOT,
+                            "P kind=%s underlying=X strike=%d expiry=%s price=%.4f",
+                            tree.sign > 0 ? "call" : "put",
+                            tree.strike,
+                            LocalDate.parse(TODAY).plusDays(tree.days),
+                            Math.max(0.01, tree.valueAt(100))));
+            String seller = market.open("portfolio", "P=-1");
+            if (!market.margin(seller).incomplete()) {
+                quiet++;
+                double loss = 100 * (tree.valueAt(100 + 15 * tree.sign) - tree.valueAt(100));
+                assertThat(market.requirement(seller)).as("%s", tree).isGreaterThan(loss - 25);
+            }
+        }
+        assertThat(quiet).isGreaterThan(CASES / 2);
+    }
+
+    @Test
+    void earlyExerciseFlagsOnlyStressedSellersFromTheUpgradeUntilAVectorComes() {
+        PortfolioDesk market = new PortfolioDesk(
+                Version.V6,
+                TODAY,
+                STOCK + " interest_rate=0.045",
+                "P kind=put underlying=X strike=115 expiry=2029-02-18 price=27.35");
+        FeedDesk feed = new FeedDesk(market);
+        String seller = market.open("portfolio", "P=-1");
+        assertThat(feed.doubts(seller)).isEmpty();
+
+        market.desk.rig.apply(new Activation(Version.V7));
+        market.desk.restart();
+        assertThat(feed.doubts(seller)).containsExactly(Reason.Cause.EARLY_EXERCISE);
+        assertThat(feed.doubts(market.open("portfolio", "P=1"))).isEmpty();
+        assertThat(feed.doubts(market.open("rules", "P=-1"))).isEmpty();
+
+        market.save(new Scenarios("P", Collections.nCopies(Scenarios.POINTS, Desk.price("8.13")), Desk.price("100")));
+        assertThat(feed.doubts(seller)).isEmpty();
+        assertThat(market.requirement(seller)).isEqualTo(813);
+    }
+
+    /** Cox, Ross and Rubinstein's, for an American call if the sign is positive, or else a put. */
+    private record Tree(int sign, int strike, int days, double volatility, double rate, double yield) {
+        private static final int STEPS = 150;
+
+        double valueAt(double price) {
+            double years = days / 365.0 / STEPS;
+            double up = Math.exp(volatility * Math.sqrt(years));
+            double chance = (Math.exp((rate - yield) * years) - 1 / up) / (up - 1 / up);
+            double discount = Math.exp(-rate * years);
+            double[] values = new double[STEPS + 2];
+            for (int step = STEPS; step >= 0; step--) {
+                for (int ups = 0; ups <= step; ups++) {
+                    double held = discount * (chance * values[ups + 1] + (1 - chance) * values[ups]);
+                    values[ups] = Math.max(held, sign * (price * Math.pow(up, 2 * ups - step) - strike));
+                }
+            }
+            return values[0];
+        }
     }
 }

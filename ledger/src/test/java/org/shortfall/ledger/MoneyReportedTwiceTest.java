@@ -24,10 +24,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
 import org.shortfall.model.StatementAdjustment;
@@ -182,9 +184,6 @@ class MoneyReportedTwiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a cash break's doubt names only the last dividend to be paid, and ends if that is taken back",
-            withExceptions = AssertionError.class)
     void aCashBreaksDoubtOutlastsTheTakeBackOfAnotherDividend() {
         open(1, 0, 0);
         desk.rig.apply(
@@ -197,14 +196,66 @@ class MoneyReportedTwiceTest {
         assertThat(causes()).contains(DIVIDEND_ON_STATED_SHARES);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, 100, 25, 0", "100, 30, 25, 70", "0, -100, 25, 100", "-100, -100, 20, 0", "100, 100, 19, 100"})
+    void theTradesThatAnOpeningIncludesShowWhatItEarned(long opened, long traded, long hour, BigDecimal earned) {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 0, opened);
+        reconcile(40, 0);
+
+        sendAndDismiss(traded, hour);
+        sendAndDismiss(traded, hour);
+
+        assertThat(causes()).contains(DIVIDEND_IN_OPENING);
+        assertThat(reconcile(50, 0)).isEqualByComparingTo(earned);
+        assertThat(reconcile(100, earned.longValue())).isEqualByComparingTo(earned);
+        assertThat(causes()).isEmpty();
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "an opening's shares are taken to have earned a dividend, though they came after its ex time",
-            withExceptions = AssertionError.class)
-    void sharesBoughtBetweenAnExTimeAndTheOpeningEarnNothing() {
+    void aTradeThatWasDismissedBeforeItsDividendCameFlags() {
+        open(30, 0, 0);
+        sendAndDismiss(-100, 25);
+
+        desk.send(dividend(1).payableAt(100 * HOUR));
+
+        assertThat(causes()).containsExactly(DIVIDEND_ON_STATED_SHARES);
+    }
+
+    @Test
+    void aTradeTakesNothingFromAnOpeningOfVersion6() {
+        desk = newDesk(Version.V6);
         desk.send(dividend(1).payableAt(100 * HOUR));
         open(30, 0, 100);
+        desk.rig.apply(new Activation(Version.V7));
+        desk.restart();
+
+        sendAndDismiss(100, 25);
+
         assertThat(reconcile(50, 0)).isZero();
+    }
+
+    @Test
+    void aCashBreaksDoubtOutlastsAnEarlyPayDateThatAnotherDividendGains() {
+        open(1, 0, 0);
+        Dividend undated = dividend(1);
+        desk.rig.apply(
+                stock("Y", 60),
+                new Dividend("e", 1, "Y", ONE, 20 * HOUR).asRegular().payableAt(100 * HOUR),
+                undated);
+        reconcile(40, -100);
+
+        desk.send(undated.payableAt(45 * HOUR));
+        reconcile(50, -100);
+
+        assertThat(causes()).containsExactly(DIVIDEND_ON_STATED_SHARES);
+        reconcile(100, 0);
+        assertThat(causes()).isEmpty();
+    }
+
+    private void sendAndDismiss(long shares, long hour) {
+        desk.send(new Fill("oms", 1, "A", "", "X", shares, 60 * ONE, hour * HOUR));
+        desk.send(new Dismissal("A", desk.rig.ledger.applied().position(), "ann", "the opening has it"));
     }
 
     @Test

@@ -233,7 +233,7 @@ class OptionSettlementTest {
         desk.send(new OpeningPosition("B", "", "P", -10));
         desk.send(terms("BUYER kind=stock price=220"));
         desk.send(split(1, 1, 2, NOON + DAY, CLOSE + DAY));
-        assertThat(desk.send(new SymbolChange("X", "BUYER"))).isEqualTo(SAVED);
+        assertThat(desk.send(StockDesk.merger("X", "BUYER", 0))).isEqualTo(SAVED);
 
         desk.rig.apply(new Expiry("C", price("10")), new Expiry("P", 0));
 

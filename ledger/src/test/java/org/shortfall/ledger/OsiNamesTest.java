@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
@@ -141,6 +141,24 @@ class OsiNamesTest {
         firm.assertUnflagged("A", PUT, 5, -500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"OTC-1, ELM   710115P00040000, true", "OTC-1, ELM-P40, true", "ELM   710115P00040000, OTC-1, false"})
+    void aSecondOptionThatFitsASymbolFlagsTheHoldersOfAFirstThatIsNotNamedByIt(
+            String first, String second, boolean isFlagged) {
+        firm.stocks(100, "ELM");
+        firm.save(fill(PUT), put(first));
+        firm.restart();
+
+        firm.save(put(second));
+        long position = firm.desk.rig.ledger.applied().position();
+        firm.restart();
+
+        assertThat(firm.flags("A")).isEqualTo(isFlagged ? List.of(Reason.Cause.TWIN_OPTION) : List.of());
+        assertThat(firm.flags("B")).isEmpty();
+        firm.desk.send(new Dismissal("A", position, "kim", "checked"));
+        firm.assertUnflagged("A", first, 5, -500);
+    }
+
     @Test
     void aTradeThatTwoOptionsFitGoesOnWaiting() {
         firm.stocks(100, "ELM");
@@ -153,16 +171,17 @@ class OsiNamesTest {
     }
 
     @Test
-    @ExpectedToFail("The directory gives the buyer as the option's underlying at every time")
     void aTargetsRootFindsItsOptionFromBeforeAMergerWithNoRatio() {
         firm.stocks(50, "ELM", "OAK");
         firm.save(put("OTC-1"), StockDesk.merger("ELM", "OAK", 100));
+        firm.restart();
 
         assertThat(OsiNames.resolve(PUT, directory().at(50 * Desk.SECOND))).isEqualTo("OTC-1");
+        assertThat(OsiNames.resolve(PUT.replace("ELM", "OAK"), directory().at(50 * Desk.SECOND)))
+                .isNotEqualTo("OTC-1");
     }
 
     @Test
-    @ExpectedToFail("Only a trade is recognised under its early symbol")
     void aBustThatCameUnderAnEarlySymbolIsADuplicateUnderTheOptionsName() {
         String early = PUT.replace(" ", "");
         firm.stocks(100, "ELM");

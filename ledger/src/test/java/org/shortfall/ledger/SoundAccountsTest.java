@@ -49,6 +49,20 @@ class SoundAccountsTest {
         assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.SUSPECT_FILL);
     }
 
+    @Test
+    void alsoIfTheAccountOnceTradedAtThatPrice() {
+        desk.tick("X", "100", 1);
+        desk.clock(100);
+        desk.fill("A", "X", 10, "50.5", 10);
+        desk.tick("X", "102", 20);
+        desk.fill("A", "X", 10, "50.5", 90);
+        assertThat(desk.causesAfterRestart("A")).contains(Reason.Cause.SUSPECT_FILL);
+
+        desk.send(split(1, 2, 1, 50, 100));
+
+        assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.SUSPECT_FILL);
+    }
+
     @ParameterizedTest
     @CsvSource({"10, 40", "1000, 90"})
     void butNotOnOneFromBeforeItOrAtAnotherPrice(String price, long timeS) {

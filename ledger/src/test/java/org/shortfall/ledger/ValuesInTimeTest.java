@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Expiry;
@@ -315,17 +314,24 @@ class ValuesInTimeTest {
         assertThat(old.equity("A")).isEqualByComparingTo("10000");
     }
 
-    @Test
-    @ExpectedToFail(value = "Version 6 kept only an override's first time", withExceptions = AssertionError.class)
-    void anOverrideThatWasStatedAgainAfterADividendIsNotLoweredByTheUpgrade() {
+    @ParameterizedTest
+    @CsvSource({"100, 12000, true", "100, 12000, false", "80, 10000, true"})
+    void anOverrideThatVersion6MayHaveRepeatedAfterADividendIsStaleUntilItIsStatedAgain(
+            String price, String equity, boolean isDividendFirst) {
         Desk old = new Desk(
                 Version.V6, row("X kind=stock price=100"), account("A", 0), new OpeningPosition("A", "", "X", 100));
         old.clock(300);
-        old.rig.apply(override("100", 100), dividend(1, "20", 200, "special"), override("100", 250));
+        old.rig.apply(override("100", 100), override("100", 250));
+        List<Runnable> steps = List.of(
+                () -> old.send(dividend(1, "20", 200, "special")), () -> old.rig.apply(new Activation(VERSION)));
 
-        old.rig.apply(new Activation(VERSION));
+        (isDividendFirst ? steps : steps.reversed()).forEach(Runnable::run);
+        restart(old);
+        assertThat(old.rig.read("A").staleReasons()).extracting(Reason::cause).contains(Cause.OLD_PRICE);
 
-        assertThat(old.equity("A")).isEqualByComparingTo("12000");
+        old.send(override(price, 260));
+        assertThat(old.rig.read("A").staleReasons()).extracting(Reason::cause).doesNotContain(Cause.OLD_PRICE);
+        assertThat(old.equity("A")).isEqualByComparingTo(equity);
     }
 
     @Test
@@ -454,7 +460,6 @@ class ValuesInTimeTest {
 
         assertThat(outcomeOfLone(replayed)).isEqualTo(Outcome.REFUSED);
         assertThat(outcomeOfLone(Stated.asEdit(replayed))).isEqualTo(Outcome.SAVED);
-        assertThat(outcomeOfLone(Rows.terms("X long_rate=0.3"))).isEqualTo(Outcome.SAVED);
     }
 
     @Test
@@ -508,13 +513,11 @@ class ValuesInTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A lone partial change with no time is taken for a new edit",
-            withExceptions = AssertionError.class)
     void aPartialChangeThatIsReplayedWithNoTimeUndoesNothing() {
         desk.clock(300);
-        Stream.of("0.3", "0.5", "0.3").forEach(rate -> outcomeOfLone(Rows.terms("X long_rate=" + rate)));
+        Stream.of("0.3", "0.5").forEach(rate -> outcomeOfLone(Stated.asEdit(Rows.terms("X long_rate=" + rate))));
 
+        assertThat(outcomeOfLone(Rows.terms("X long_rate=0.3"))).isEqualTo(Outcome.REFUSED);
         assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("5000");
     }
 

@@ -208,8 +208,8 @@ public record Instrument(
         RiskTerms stored = symbol != null && symbol.settlesInTheMorning()
                 ? RiskTerms.ofSettlement(SettlementTime.AM).then(risk())
                 : ownRisk;
-        Instrument terms =
-                restated(instrument, rates.asIn(version), feed, version.has(RuleChange.RISK_TERMS) ? stored : null);
+        Instrument terms = restated(
+                instrument, underlying, rates.asIn(version), feed, version.has(RuleChange.RISK_TERMS) ? stored : null);
         return symbol != null && expiry == null && version.has(RuleChange.CONSISTENT_TERMS)
                 ? terms.withExpiry(symbol.expiry())
                 : terms;
@@ -217,15 +217,19 @@ public record Instrument(
 
     /** The same terms under another of the instrument's names. */
     public Instrument named(String name) {
-        return restated(name, rates, feed, ownRisk);
+        return restated(name, underlying, rates, feed, ownRisk);
+    }
+
+    public Instrument on(String otherUnderlying) {
+        return restated(instrument, otherUnderlying, rates, feed, ownRisk);
     }
 
     public Instrument withRates(Rates stated) {
-        return restated(instrument, stated, feed, ownRisk);
+        return restated(instrument, underlying, stated, feed, ownRisk);
     }
 
     public Instrument withFeed(String name) {
-        return restated(instrument, rates, name, ownRisk);
+        return restated(instrument, underlying, rates, name, ownRisk);
     }
 
     /** The same with other values for all that a split can change. Only an option keeps a deliverable. */
@@ -249,13 +253,14 @@ public record Instrument(
                 statedAtNs);
     }
 
-    private Instrument restated(String name, Rates newRates, String newFeed, @Nullable RiskTerms risk) {
+    private Instrument restated(
+            String name, @Nullable String stock, Rates newRates, String newFeed, @Nullable RiskTerms risk) {
         return new Instrument(
                 name,
                 kind,
                 price,
                 exactMultiplier,
-                underlying,
+                stock,
                 strike,
                 expiry,
                 contractMargin,

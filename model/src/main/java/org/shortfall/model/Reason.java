@@ -192,8 +192,20 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         DIVIDEND_IN_OPENING(
                 Flag.INCOMPLETE,
                 true,
-                "it opened while this dividend was unpaid, so its cash may lack it: if it held the same quantity at the ex time, book a statement and dismiss this; otherwise a statement from after the pay date ends it"),
-        MIXED_UNITS(Flag.INCOMPLETE, false, "its terms mix currencies or contract sizes");
+                "it opened while this dividend was unpaid, and may have held another quantity at the ex time: send and dismiss its trades in the stock from then to the opening, book a statement, and dismiss this. A statement from after the pay date also ends it"),
+        MIXED_UNITS(Flag.INCOMPLETE, false, "its terms mix currencies or contract sizes"),
+        CHARGED_TWICE(
+                Flag.INCOMPLETE,
+                true,
+                "they were taken, but an opening or a statement's cash break may have them too: dismiss this if the order had no fill before that cut-off; otherwise reconcile a later statement"),
+        EARLY_EXERCISE(
+                Flag.INCOMPLETE,
+                false,
+                "the short American option may be charged too little, as the model leaves out early exercise: supply its vector"),
+        TWIN_OPTION(
+                Flag.INCOMPLETE,
+                true,
+                "another option with these terms was defined later, so what was sent for that one by its terms or OSI symbol is booked in this: correct any such trade and dismiss this, or reconcile the account");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =
@@ -228,7 +240,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether it is about the model, and so flags only those who are short of the option and charged by its vector. */
         public boolean isOfShorts() {
-            return this == NO_MODEL_PRICE || this == UNQUOTED_OPTION;
+            return this == NO_MODEL_PRICE || this == UNQUOTED_OPTION || this == EARLY_EXERCISE;
         }
 
         /** Whether it is about the model, and flags both those who are long and short of the option, if they are charged by its vector. */
@@ -263,6 +275,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         /** Whether it depends on what the account held, and so is kept with its holdings. */
         public boolean isNoted() {
             return this == FORGOTTEN_IN_DOUBT
+                    || this == TWIN_OPTION
                     || this == UNBOOKED_OPENING
                     || this == DIVIDEND_IN_OPENING
                     || this == DIVIDEND_TWICE

@@ -15,7 +15,7 @@ public interface Stated<T extends Input> {
     /** The input gives no time. It may define something new, or repeat what stands. */
     long UNDATED = 0;
 
-    /** The input is one edit, which is dated when its call began. A node puts this in place of {@link #UNDATED}. */
+    /** The input is one edit, which is dated when its call began.  */
     long WHEN_SENT = -1;
 
     /** The input gives no time, and is no edit although it is alone in its call, as it is all of a file or a request. */
@@ -53,17 +53,9 @@ public interface Stated<T extends Input> {
         return nowNs > 0 && timeNs > nowNs + MOST_AHEAD_NS;
     }
 
-    /**
-     * What a node makes of the only input of a call. A change of some terms is an edit. A whole row may be from an old file that is
-     * replayed one row at a time, so it is an edit only if its sender says so.
-     */
+    /** What a node makes of the only input of a call. It may be an old change that is replayed, so it is an edit only if its sender says so. */
     static Input asLoneInput(Input input, Version version) {
-        boolean isWhole = input instanceof Instrument
-                || input instanceof Account
-                || input instanceof Scenarios
-                || (input instanceof InstrumentChange terms && terms.kind() != null && terms.price() != null)
-                || (input instanceof AccountChange account && account.cash() != null);
-        return isWhole && version.has(RuleChange.WHOLE_ROWS_ARE_NO_EDITS) ? input : asEdit(input);
+        return version.has(RuleChange.EDITS_ARE_DECLARED) ? input : asEdit(input);
     }
 
     /** Declares an input with no time to be an edit that has just been made. Any other stays as it is. */

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cli.csv.Widths.Reading;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -264,22 +265,28 @@ public final class CsvTable {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
         dates = new Dates(spelling, nowNs);
         ids = new Ids(spelling.exactIds());
-        widths = new Widths(header, spelling.raggedRows(), this::couldMean);
+        widths = new Widths(header, spelling.raggedRows(), this::compare);
     }
 
-    /** Whether the row is valid with two of its cells joined, and its instrument does not show that it is meant as written. */
-    private boolean couldMean(List<String> written, List<String> joined) {
+    /** Whether the row is valid with two of its cells joined, and whether its instrument shows that it is meant as written. */
+    private Reading compare(List<String> written, List<String> joined) {
         Input other = null;
         try {
             if (header.layout() instanceof RowKind kind) {
                 other = kind.read(guess(joined));
-                return known.fit(other) || !known.fit(kind.read(guess(written)));
+                Input own = kind.read(guess(written));
+                if (known.fit(own) && !known.fit(other)) {
+                    return Reading.ONLY_AS_WRITTEN;
+                }
+                return known.isAtItsPrice(own) && !known.isAtItsPrice(other)
+                        ? Reading.LIKELY_AS_WRITTEN
+                        : Reading.EITHER;
             } else if (header.isOfSchedules()) {
                 var _ = new ScheduleRows().add(guess(joined));
             }
-            return true;
+            return Reading.EITHER;
         } catch (InvalidInputException _) {
-            return other != null;
+            return other == null ? Reading.ONLY_AS_WRITTEN : Reading.EITHER;
         }
     }
 

@@ -18,6 +18,9 @@ import org.shortfall.model.rows.Fields;
 final class KnownTerms {
     private static final double PRICE_FACTOR = 3;
 
+    /** The last three digits of a quantity seldom come this near to a price by chance. */
+    private static final double CLOSE_FACTOR = 1.1;
+
     /** Joining two cells makes a strike a thousand times larger, so it can't be within this factor in both readings. */
     private static final double STRIKE_FACTOR = 10;
 
@@ -43,6 +46,14 @@ final class KnownTerms {
             case InstrumentChange change -> fitChange(change);
             default -> true;
         };
+    }
+
+    boolean isAtItsPrice(Input input) {
+        return input instanceof OpeningPosition position
+                && position.price() instanceof Long price
+                && priceOf(position.instrument()) instanceof Long known
+                && known > 0
+                && isNear(price, position.instrument(), CLOSE_FACTOR);
     }
 
     private boolean fitPosition(OpeningPosition position) {

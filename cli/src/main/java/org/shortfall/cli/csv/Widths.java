@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.shortfall.model.InvalidInputException;
@@ -15,7 +15,7 @@ import org.shortfall.model.InvalidInputException;
  * Finds a number that has a comma in it and no quotes. Such a comma moves the cells after it, and only the row's width can show that. So
  * two cells that could be one number are trusted only in a file whose rows all have one width, which is at least the header's.
  * Even there a row may have left out an empty last cell. So one that is valid either way is refused, unless the other rows show that
- * the second cell's column holds numbers and that the last is never empty.
+ * the second cell's column holds numbers, or its instrument has that price, and the last is never empty.
  */
 final class Widths {
     private static final String AROUND = "[-+(\u2212 ]*(?:%s)[-) ]*(?:CR|DR)?";
@@ -24,8 +24,19 @@ final class Widths {
     private static final Pattern THOUSANDS = Pattern.compile(AROUND.formatted(WITH_SEPARATOR));
     private static final Pattern NUMBER = Pattern.compile(AROUND.formatted(WITH_SEPARATOR + "|" + WITH_DECIMAL_COMMA));
 
+    /** What a row shows of itself, beside the same row with two cells joined. */
+    enum Reading {
+        ONLY_AS_WRITTEN,
+        LIKELY_AS_WRITTEN,
+        EITHER
+    }
+
+    /** @param book empty unless the column is that of books, where a number is a name, and vouches for no other */
+    private record NumberCell(int place, String book) {}
+
     private final Header header;
-    private final BiPredicate<List<String>, List<String>> couldMean;
+    private final BiFunction<List<String>, List<String>, Reading> readings;
+    private final int bookPlace;
     private final boolean isChecked;
     private final AtomicInteger firstWidth = new AtomicInteger();
     private final int leastWidth;
@@ -43,18 +54,19 @@ final class Widths {
     private volatile boolean refusedAsTooWide;
 
     /** The places at which a row has a number that can't be the end of the one before it. */
-    private final Set<Integer> holdNumbers = ConcurrentHashMap.newKeySet();
+    private final Set<NumberCell> holdNumbers = ConcurrentHashMap.newKeySet();
 
-    private final Set<Integer> refusedAt = ConcurrentHashMap.newKeySet();
+    private final Set<NumberCell> refusedAt = ConcurrentHashMap.newKeySet();
     private volatile boolean lastMayBeEmpty;
     private volatile boolean passedAsFull;
 
     /**
      * @param mayBeRagged the user has said that no number has a comma outside quotes
-     * @param couldMean whether a row's cells, which come first, could stand for the others
+     * @param readings whether a row's cells, which come first, could stand for the others
      */
-    Widths(Header header, boolean mayBeRagged, BiPredicate<List<String>, List<String>> couldMean) {
-        this.couldMean = couldMean;
+    Widths(Header header, boolean mayBeRagged, BiFunction<List<String>, List<String>, Reading> readings) {
+        this.readings = readings;
+        bookPlace = header.columns().getOrDefault("book", -1);
         this.header = header;
         leastWidth = header.lastRequiredPlace() + 1;
         // A cell that had moved into a last column of values would not be the row's quantity times its price.
@@ -108,20 +120,29 @@ final class Widths {
         }
         String cut = "";
         for (int place = 1; place < cells.size(); place++) {
+            NumberCell cell = new NumberCell(place, place == bookPlace ? cells.get(place) : "");
             if (!mayBeThousands(cells.get(place - 1), cells.get(place))) {
-                if (!holdNumbers.contains(place) && Numbers.isPlain(cells.get(place))) {
-                    holdNumbers.add(place);
+                if (!holdNumbers.contains(cell) && Numbers.isPlain(cells.get(place))) {
+                    holdNumbers.add(cell);
                 }
-            } else if (holdNumbers.contains(place) && !lastMayBeEmpty) {
+                continue;
+            }
+            Reading reading =
+                    holdNumbers.contains(cell) && !lastMayBeEmpty ? Reading.LIKELY_AS_WRITTEN : read(place, cells);
+            if (reading == Reading.LIKELY_AS_WRITTEN && !lastMayBeEmpty) {
                 if (!passedAsFull) {
                     passedAsFull = true;
                 }
-            } else if (!holdsNames(place - 1) && couldMean.test(cells, joinedAt(place, cells))) {
-                refusedAt.add(place);
+            } else if (reading != Reading.ONLY_AS_WRITTEN) {
+                refusedAt.add(cell);
                 cut = cells.get(place - 1) + "," + cells.get(place);
             }
         }
         refuse(cut, "it may have left out an empty last cell");
+    }
+
+    private Reading read(int place, List<String> cells) {
+        return holdsNames(place - 1) ? Reading.ONLY_AS_WRITTEN : readings.apply(cells, joinedAt(place, cells));
     }
 
     /** Nobody writes a name with a separator of thousands. */

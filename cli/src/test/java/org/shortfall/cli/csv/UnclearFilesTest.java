@@ -425,6 +425,7 @@ class UnclearFilesTest {
             false | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,10,102.5
             true  | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,1,500
             true  | POSITIONS   | account,instrument,quantity,price~A,ELM,1,100
+            true  | POSITIONS   | account,instrument,quantity,price~A,THAMES,50,450~A,ELM,2000,
             false | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,7
             true  | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,70
             true  | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,NEW,50,100,7
@@ -443,9 +444,6 @@ class UnclearFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stock's position needs no price, so the row could be 50,450 shares",
-            withExceptions = AssertionError.class)
     void aStocksPositionAtItsOwnPriceIsRead() {
         assertThat(read(
                         RowKind.POSITIONS,
@@ -485,13 +483,22 @@ class UnclearFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an unquoted 1,500 with no last cell passes among rows that all end in a number",
-            withExceptions = AssertionError.class)
     void norAmongNumberedBooks() {
         assertThat(read(
                         RowKind.POSITIONS,
                         "account,instrument,quantity,book~A,OAK,20,7~A,ELM,1,500",
+                        UnclearFilesTest::figure))
+                .containsAnyOf("may be one number", "1500 ELM");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "any figure may stand in a last column that is not read",
+            withExceptions = AssertionError.class)
+    void norAmongFiguresThatAreNotRead() {
+        assertThat(read(
+                        RowKind.POSITIONS,
+                        "account,instrument,quantity,cost~A,OAK,20,7~A,ELM,1,500",
                         UnclearFilesTest::figure))
                 .containsAnyOf("may be one number", "1500 ELM");
     }

@@ -114,6 +114,8 @@ public enum Wording {
     DATED_AHEAD("a trade or cash movement is dated ahead of the clock, so its true time is not known"),
 
     // Prices.
+    /** The second argument, a time in nanoseconds, is not shown. */
+    WITH_FILL_TIME("%s"),
     FILL_AND_MARK("at %s with the mark at %s"),
     AT_STAKE("%s USD at stake: %s"),
     MOVE("from %s to %s"),
@@ -173,6 +175,8 @@ public enum Wording {
     DECIDED_BEFORE_ACTION(
             "an action took effect here before an earlier input arrived: reconcile those who held it, then confirm it"),
     OVERRIDE_IN_OLD_SHARES("its override may be a price of the old shares: send it in the new ones, then confirm it"),
+    OVERRIDDEN_BEFORE_UPGRADE(
+            "its override of %s may already allow for a dividend from before the upgrade: state it again, as of a later time"),
     LOST_ACTION("this shard lost its split or adjustment of %s in a recovery: load the actions again"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),

@@ -252,6 +252,18 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    /** The same, but only if the account has a doubt of that cause about this other dividend. */
+    record NotedBeside(Accrual other, NotedDoubt doubt) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            if (target.noted().of(account).stream()
+                    .anyMatch(open ->
+                            open.cause() == doubt.cause() && open.accrual().equals(other))) {
+                target.noted().raise(account, doubt);
+            }
+        }
+    }
+
     /**
      * Ends the doubts that a statement settles. One that lacks just a dividend looks the same whether that is unpaid or was booked
      * twice, so it does not settle that.

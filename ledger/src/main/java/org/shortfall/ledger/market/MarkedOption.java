@@ -8,6 +8,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
+import org.shortfall.model.RiskTerms;
 
 /**
  * One option at its present marks, as the price checks see it. It is a cursor, which holds until it reads another option or the
@@ -171,7 +172,21 @@ public final class MarkedOption {
         double exponent =
                 mostYears * Math.max(Math.abs(rates.interestRate()), Math.abs(rates.dividendYield())) / Decimals.ONE;
         double size = Math.abs((double) delivered) + Math.abs((double) packed.strike(id));
-        return exponent > 1 ? 0 : mark - (inTheMoney + (2 * exponent + ROUNDING) * size);
+        RiskTerms stated = instruments.get(underlying).risk();
+        // A deviation gives a time value of under 0.4 times itself, of the lesser of the discounted forward and strike.
+        double timeValue = stated == null || stated.interestRate() == null
+                ? 0
+                : 0.2 * (1 + 2 * exponent) * Anchor.CALMEST_VOLATILITY * Math.sqrt(mostYears);
+        double share = 2 * exponent + timeValue;
+        return share > 2 ? 0 : mark - (inTheMoney + (share + ROUNDING) * size);
+    }
+
+    /** See {@link Anchor#mayUnderstateEarlyExercise}. With no rates, early exercise is worth nothing. */
+    public boolean mayUnderstateEarlyExercise() {
+        RiskProfile rates = terms(underlying).risk();
+        return !isEuropean
+                && (rates.interestRate() != 0 || rates.dividendYield() != 0)
+                && anchor().mayUnderstateEarlyExercise();
     }
 
     /** All that the model needs. This reads the full terms, so it is slow. */

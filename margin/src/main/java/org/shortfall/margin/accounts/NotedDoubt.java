@@ -25,7 +25,7 @@ public record NotedDoubt(Reason.Cause cause, int instrument, String name, long t
 
     public Reason reason() {
         Reason named = Reason.of(cause).withInstrument(name);
-        return cause == Reason.Cause.UNBOOKED_OPENING
+        return cause == Reason.Cause.UNBOOKED_OPENING || cause == Reason.Cause.TWIN_OPTION
                 ? named
                 : named.withInput(input.isEmpty() ? "the action of " + Times.toInstant(timeNs) : input);
     }

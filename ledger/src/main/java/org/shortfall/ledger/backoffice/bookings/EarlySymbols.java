@@ -1,6 +1,8 @@
 package org.shortfall.ledger.backoffice.bookings;
 
 import java.util.stream.IntStream;
+import org.shortfall.ledger.backoffice.definitions.PastMeanings;
+import org.shortfall.ledger.backoffice.splits.Arrivals;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
@@ -26,14 +28,14 @@ public record EarlySymbols(Sections state) {
             return IntStream.empty();
         }
         InstrumentNames names = state.names.instruments();
-        Instrument then = state.adjustments
-                .of(option)
-                .termsAt(timeNs, state.instruments.given(option))
-                .named(names.nameAt(option, timeNs));
+        Instrument then = new PastMeanings(state).termsAt(option, state.instruments.given(option), timeNs);
         if (!then.kind().isOption()) {
             return IntStream.empty();
         }
-        return OsiNames.symbolsOf(then, state.instruments.given(state.arrivals.stockAt(option, timeNs))).stream()
+        Arrivals.FormerStock former = state.arrivals.formerStockOf(option);
+        int stock =
+                former != null && timeNs < former.untilNs() ? former.stock() : state.arrivals.stockAt(option, timeNs);
+        return OsiNames.symbolsOf(then, state.instruments.given(stock)).stream()
                 .mapToInt(symbol -> names.idAt(symbol, timeNs))
                 .filter(id -> id >= 0 && !state.instruments.isListed(id));
     }
@@ -72,17 +74,9 @@ public record EarlySymbols(Sections state) {
 
     /** A sender leaves a symbol as it is if it fits two options, and so must the shard. */
     private boolean fitsAnother(int symbol, int option) {
-        long strike = state.instruments.given(option).strike();
-        for (int other : state.instruments.optionsOn(
-                state.instruments.get(option).terms().underlying())) {
-            if (other != option
-                    && state.instruments.given(other).strike() == strike
-                    && state.names.instruments().survives(other)
-                    && of(other, Long.MAX_VALUE).anyMatch(id -> id == symbol)) {
-                return true;
-            }
-        }
-        return false;
+        return state.instruments.twinsOf(option).stream()
+                .anyMatch(other -> state.names.instruments().survives(other)
+                        && of(other, Long.MAX_VALUE).anyMatch(id -> id == symbol));
     }
 
     /** A bust or correction must find the trade in the option. A numbered fill is kept only from its first amendment. */

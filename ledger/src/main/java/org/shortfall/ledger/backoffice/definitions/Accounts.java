@@ -58,7 +58,7 @@ public final class Accounts implements Section {
                 name, methodOf(account), BigDecimal.ZERO, houseMultipliers.getOrDefault(account, Decimals.ONE));
     }
 
-    void forEachDefined(IntConsumer action) {
+    public void forEachDefined(IntConsumer action) {
         defined.stream().forEach(action);
     }
 

@@ -211,6 +211,7 @@ public final class Definitions {
             state.arrivals.stated(id, before);
             if (before == null) {
                 contracts.defined(id, given);
+                new TwinOptions(state).defined(id);
             } else {
                 contracts.changed(id, before, statedNs);
             }

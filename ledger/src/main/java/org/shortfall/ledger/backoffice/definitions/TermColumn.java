@@ -69,7 +69,13 @@ public enum TermColumn {
     /** No column: the same for a dividend that may yet prove regular. */
     UNTYPED_DIVIDEND,
     /** No column: the time of an option's latest adjustment after which it had no SPAN series. Every shard keeps it. */
-    SERIES_CLEARED;
+    SERIES_CLEARED,
+    /** No column: until when version 6 may have taken a repeat of an override, and dropped its time. Every shard keeps it. */
+    DROPPED_REPEAT,
+    /** No column: the time of an account's opening, if that was before openings accrued dividends. */
+    UNACCRUED_OPENING,
+    /** No column: the time of the latest split that came under a name. Every shard keeps it, by the name's own id. */
+    SPLIT_UNDER_NAME;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

@@ -102,6 +102,9 @@ public final class SuspectFills {
 
     public void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {
         Phrase detail = describe(instrument, price, timeNs);
+        if (state.versions.has(RuleChange.SUSPECT_FILLS_KEEP_THEIR_TIMES)) {
+            detail = Phrase.of(Wording.WITH_FILL_TIME, detail, timeNs);
+        }
         boolean isInPresentShares = inPresentShares(instrument, Decimals.ONE, timeNs) == Decimals.ONE;
         if (isInPresentShares && state.versions.has(RuleChange.CODED_REASONS)) {
             detail = Phrase.of(Wording.AT_STAKE, atStake(instrument, millionths, price), detail);
@@ -162,7 +165,7 @@ public final class SuspectFills {
     }
 
     /**
-     * Follows a late split, since these fills were in its new shares and were judged by a mark in the old. A doubt keeps its fill's
+     * Follows a late split, since these fills were in its new shares and were judged by a mark in the old. A doubt of version 6 has its fill's
      * price and not its time, so it stays if the account also traded at that price before the split.
      */
     public void judgeAgain(BitSet family, long effectiveNs, List<RecentFills.Trade> inNewShares) {
@@ -173,7 +176,8 @@ public final class SuspectFills {
         for (RecentFills.Trade fill : inNewShares) {
             if (state.doubts.onAccounts.has(fill.account())) {
                 boolean suits = !isSuspect(fill.instrument(), fill.price(), fill.timeNs());
-                isExplained.merge(priced(fill), suits, Boolean::logicalAnd);
+                isExplained.merge(priced(fill, ""), suits, Boolean::logicalAnd);
+                isExplained.put(priced(fill, String.valueOf(fill.timeNs())), suits);
             }
         }
         if (isExplained.isEmpty()) {
@@ -181,7 +185,7 @@ public final class SuspectFills {
         }
         state.recentFills.since(0, family).stream()
                 .filter(fill -> fill.timeNs() < effectiveNs)
-                .forEach(fill -> isExplained.remove(priced(fill)));
+                .forEach(fill -> isExplained.remove(priced(fill, "")));
         isExplained.keySet().stream()
                 .map(Priced::account)
                 .distinct()
@@ -195,23 +199,26 @@ public final class SuspectFills {
                         doubt.stored().input()));
     }
 
-    private record Priced(int account, int instrument, String price) {}
+    /** The time is empty if it is not known. */
+    private record Priced(int account, int instrument, String price, String timeNs) {}
 
-    private static Priced priced(RecentFills.Trade fill) {
-        return new Priced(fill.account(), fill.instrument(), Decimals.format(fill.price()));
+    private static Priced priced(RecentFills.Trade fill, String timeNs) {
+        return new Priced(fill.account(), fill.instrument(), Decimals.format(fill.price()), timeNs);
     }
 
     /** It reads what {@link #raise} has written. */
     private Priced priced(AccountDoubts.Open doubt) {
         Phrase detail = doubt.stored().detail();
-        Phrase figures =
-                detail.wording() == Wording.AT_STAKE ? detail.arguments().getLast() : detail;
+        Phrase fill = detail.wording() == Wording.AT_STAKE ? detail.arguments().getLast() : detail;
+        boolean hasTime = fill.wording() == Wording.WITH_FILL_TIME;
+        Phrase figures = hasTime ? fill.arguments().getFirst() : fill;
         return new Priced(
                 doubt.account(),
                 state.names.instruments().id(doubt.stored().instrument()),
                 figures.arguments().isEmpty()
                         ? ""
-                        : figures.arguments().getFirst().value());
+                        : figures.arguments().getFirst().value(),
+                hasTime ? fill.arguments().getLast().value() : "");
     }
 
     /** The fill was busted, or is about to be booked again as corrected. */

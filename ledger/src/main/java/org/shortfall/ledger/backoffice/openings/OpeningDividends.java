@@ -3,8 +3,14 @@ package org.shortfall.ledger.backoffice.openings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.PayDates;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
+import org.shortfall.ledger.backoffice.definitions.TermTimes;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Dismissed;
+import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend.Lack;
@@ -14,10 +20,12 @@ import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Trade;
 
 /**
  * The dividends that had gone ex and were unpaid when an account opened. They accrue on the opening's positions, so that a statement
- * neither takes them out of its cash nor leaves them out. Nothing shows what the account held at the ex time, so it is flagged too.
+ * neither takes them out of its cash nor leaves them out. The account is flagged too, as only the trades that its
+ * opening includes show what it held at the ex time.
  */
 public record OpeningDividends(Sections state, Effects effects) {
     /** What must follow the booking of a position that the account opens with. */
@@ -26,14 +34,58 @@ public record OpeningDividends(Sections state, Effects effects) {
         if (millionths == 0 || openedNs == 0 || !state.dividends.anyOf(instrument) || !applies()) {
             return List.of();
         }
+        return accrue(instrument, unpaid(account, instrument, openedNs), millionths, openedNs);
+    }
+
+    /** An operator says that a cut-off covers this trade. If the opening has it, its shares did not earn the dividends before it. */
+    public void dismissed(int account, Trade trade) {
+        int instrument = state.names.instruments().id(trade);
+        if (trade.timeNs() > state.history.of(account).openedNs()
+                || !state.dividends.anyOf(instrument)
+                || !state.accounts.isDefined(account)
+                || !applies()) {
+            return;
+        }
+        List<Dividend> unpaid = unpaid(account, instrument, trade.timeNs());
+        if (state.accounts.times.timeNs(account, TermColumn.UNACCRUED_OPENING) != TermTimes.NEVER
+                || !state.names.instruments().survives(instrument)) {
+            unpaid.forEach(row -> doubtUncounted(account, instrument, row));
+        } else if (!unpaid.isEmpty()) {
+            state.statedActions.voidComparisons(IntStream.of(account));
+            accrue(instrument, unpaid, -trade.exactQuantity().millionths(), trade.timeNs())
+                    .forEach(effect -> effects.toAccount(account, effect));
+        }
+    }
+
+    /** At the upgrade. These accounts have accrued nothing that a trade could correct. */
+    public void noteEarlierOpenings() {
+        state.accounts.forEachDefined(account -> {
+            long openedNs = state.history.of(account).openedNs();
+            if (openedNs != 0) {
+                state.accounts.times.set(account, Set.of(TermColumn.UNACCRUED_OPENING), openedNs);
+            }
+        });
+    }
+
+    private void doubtUncounted(int account, int instrument, Dividend dividend) {
+        state.statedActions.note(
+                account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, new Accrual(dividend.exTimeNs(), instrument));
+    }
+
+    private List<Dividend> unpaid(int account, int instrument, long untilNs) {
+        long fromNs = state.history.of(account).openedNs() - state.dividends.keptNs();
         PayDates payDates = state.dividends.payDatesOf(instrument);
-        List<Dividend> unpaid = state.dividends.paid(instrument).stream()
-                .filter(row -> row.exTimeNs() >= openedNs - state.dividends.keptNs()
+        return state.dividends.paid(instrument).stream()
+                .filter(row -> row.exTimeNs() >= fromNs
+                        && row.exTimeNs() <= untilNs
                         && isUnpaid(account, row.exTimeNs(), payDates.paidNs(new Accrual(row.exTimeNs(), instrument))))
                 .toList();
+    }
+
+    private List<AccountEffect> accrue(int instrument, List<Dividend> unpaid, long millionths, long sharesOfNs) {
         List<AccountEffect> sequel = new ArrayList<>();
         sequel.add(new AccountEffect.Accrued(
-                instrument, unpaid, state.dividends.paidOn(instrument), millionths, openedNs, false));
+                instrument, unpaid, state.dividends.paidOn(instrument), millionths, sharesOfNs, false));
         unpaid.forEach(row -> sequel.add(new AccountEffect.Noted(
                 state.statedActions.doubt(Reason.Cause.DIVIDEND_IN_OPENING, instrument, row.exTimeNs()))));
         return sequel;
@@ -50,6 +102,11 @@ public record OpeningDividends(Sections state, Effects effects) {
             return;
         }
         state.statedActions.voidComparisons(opened.stream());
+        // The quantity of a trade that was dismissed before its dividend came is not kept.
+        opened.stream()
+                .filter(account ->
+                        state.accounts.isDefined(account) && hasDismissedSince(account, instrument, exTimeNs))
+                .forEach(account -> doubtUncounted(account, instrument, dividend));
         BitSet paying = new BitSet();
         paying.set(instrument);
         effects.toHolders(new BookEffect.LackedDividend(
@@ -65,6 +122,16 @@ public record OpeningDividends(Sections state, Effects effects) {
                                 || fill.timeNs()
                                         != state.history.of(fill.account()).openedNs())
                         .toList()));
+    }
+
+    private boolean hasDismissedSince(int account, int instrument, long exTimeNs) {
+        Shown shown = state.history.of(account);
+        for (Dismissed trade : shown.dismissed()) {
+            if (trade.instrument() == instrument && trade.timeNs() >= exTimeNs && trade.timeNs() <= shown.openedNs()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isUnpaid(int account, long exTimeNs, long paidNs) {

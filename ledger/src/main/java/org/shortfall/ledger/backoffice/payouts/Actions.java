@@ -3,12 +3,14 @@ package org.shortfall.ledger.backoffice.payouts;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.Effects;
@@ -42,8 +44,15 @@ public final class Actions {
         adjustments = state.adjustments;
         this.effects = effects;
         state.versions.onActivation(
-                RuleChange.OVERRIDES_GO_EX,
-                () -> adjustments.all().keySet().forEach(id -> ExMarks.lowerOverride(state, id)));
+                RuleChange.OVERRIDES_GO_EX, () -> adjustments.all().keySet().forEach(this::mayHaveBeenRepeated));
+    }
+
+    /** An override that was repeated after a dividend allows for it already, and version 6 kept no sign of that. */
+    private void mayHaveBeenRepeated(int id) {
+        if (adjustments.of(id).override() != null && state.versions.has(RuleChange.OVERRIDES_GO_EX)) {
+            state.latestTerms.ofInstruments.set(id, Set.of(TermColumn.DROPPED_REPEAT), state.postings.presentNs());
+            ExMarks.lowerOverride(state, id);
+        }
     }
 
     public Verdict expire(Expiry expiry) {
@@ -102,6 +111,9 @@ public final class Actions {
             return PriceDoubts.worthlessCurrency(override.instrument());
         } else if (!state.splits.reachIfCredible(id, override.timeNs())) {
             return Verdict.refused("it is dated after a split of " + override.instrument() + " that is still to come");
+        }
+        if (!state.propagation.wasDecidedWith(RuleChange.OVERRIDES_GO_EX)) {
+            mayHaveBeenRepeated(id);
         }
         Adjustment old = adjustments.of(id);
         Adjustment next = ExMarks.exDividends(state, id, old.withOverride(override));

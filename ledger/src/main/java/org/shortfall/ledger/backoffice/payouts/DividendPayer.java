@@ -134,6 +134,9 @@ public final class DividendPayer {
                         }
                     });
         }
+        if (dividends.isKeptCopy(new Entry(id, dividend))) {
+            return Verdict.DUPLICATE;
+        }
         String tooLate = ofLateness(dividend, id);
         if (tooLate != null) {
             return Verdict.refused(Objects.requireNonNullElse(
@@ -164,6 +167,9 @@ public final class DividendPayer {
             return false;
         }
         boolean isPaid = dividends.replace(entry, dividend);
+        if (isPaid && dividend.payTimeNs() != entry.dividend().payTimeNs()) {
+            new HiddenShares(state).mayBePaidSooner(new Accrual(dividend.exTimeNs(), entry.instrument()));
+        }
         if (isPaid && dividend.special() && !entry.dividend().special()) {
             doubtOptions(entry);
         } else if (isPaid) {
@@ -199,6 +205,7 @@ public final class DividendPayer {
                     .ifPresentOrElse(
                             twin -> {
                                 var _ = complete(twin, dividend);
+                                dividends.keepCopy(new Entry(into, dividend));
                             },
                             () -> dividends.add(new Entry(into, dividend)));
         }
@@ -380,6 +387,8 @@ public final class DividendPayer {
             new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
             new HiddenShares(state).wentEx(new Accrual(entry.dividend().exTimeNs(), entry.instrument()));
             if (entry.dividend().amount() < 0) {
+                new HiddenShares(state)
+                        .mayBePaidSooner(new Accrual(entry.dividend().exTimeNs(), entry.instrument()));
                 endDoubtOfType(entry);
             }
         }

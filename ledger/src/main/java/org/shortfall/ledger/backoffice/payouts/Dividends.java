@@ -46,11 +46,19 @@ public final class Dividends implements Section {
     /** Before version 6, a late trade accrued only so many of its instrument's latest dividends. */
     private static final int MOST_UNPAID = 8;
 
+    // What a stored item is.
+    private static final int TO_COME = 0;
+    private static final int PAID = 1;
+    private static final int COPY = 2;
+
     private final Sections state;
     private final Map<NumberedId, Entry> byId = new HashMap<>();
 
     /** By the identity of a negative amount, that of the dividend which it takes back. */
     private final Map<NumberedId, NumberedId> takenBack = new HashMap<>();
+
+    /** Those that a join has shown to be copies of its other name's. They pay nothing, and are kept to know their repeats. */
+    private final NavigableSet<Entry> copies = new TreeSet<>(BY_EX_TIME);
 
     private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);
     private final NavigableSet<Entry> paid = new TreeSet<>(BY_EX_TIME);
@@ -161,6 +169,16 @@ public final class Dividends implements Section {
 
     public boolean anyToComeOf(int instrument) {
         return toCome.stream().anyMatch(entry -> entry.instrument == instrument);
+    }
+
+    void keepCopy(Entry entry) {
+        copies.add(entry);
+    }
+
+    boolean isKeptCopy(Entry sent) {
+        return copies.subSet(sent, true, sent, true).stream()
+                .anyMatch(copy -> copy.dividend.amount() == sent.dividend.amount()
+                        && state.names.instruments().survivor(copy.instrument) == sent.instrument);
     }
 
     void match(Dividend takeBack, Dividend target) {
@@ -404,12 +422,16 @@ public final class Dividends implements Section {
 
     @Override
     public Items freeze() {
-        List<Entry> all = Stream.concat(paid.stream(), toCome.stream()).toList();
+        List<Entry> all =
+                Stream.of(paid, toCome, copies).flatMap(NavigableSet::stream).toList();
         int paidCount = paid.size();
+        int ownCount = paidCount + toCome.size();
         Map<NumberedId, NumberedId> targets = Map.copyOf(takenBack);
         return new Items(all.size(), (out, index) -> {
             Entry entry = all.get(index);
-            out.bool(index < paidCount).varint(entry.instrument).bytes(Smile.encode(entry.dividend));
+            out.u8(index < paidCount ? PAID : index < ownCount ? TO_COME : COPY)
+                    .varint(entry.instrument)
+                    .bytes(Smile.encode(entry.dividend));
             NumberedId target = targets.get(entry.dividend.id());
             if (target != null) {
                 out.string(target.source()).varint(target.sequence());
@@ -419,12 +441,14 @@ public final class Dividends implements Section {
 
     @Override
     public void restore(ByteReader item) {
-        boolean isPaid = item.bool();
+        int kind = item.u8();
         Entry entry = new Entry((int) item.varint(), Smile.decode(item.bytes(), Dividend.class));
         if (item.remaining() > 0) {
             takenBack.put(entry.dividend.id(), new NumberedId(item.string(), item.varint()));
         }
-        if (isPaid) {
+        if (kind == COPY) {
+            keepCopy(entry);
+        } else if (kind == PAID) {
             keep(entry);
             markPaid(entry);
         } else {

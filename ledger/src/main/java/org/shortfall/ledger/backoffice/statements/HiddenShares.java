@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.statements;
 
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Shown;
+import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Reason;
@@ -44,6 +45,40 @@ public record HiddenShares(Sections state) {
                 .stream()
                 .forEach(
                         account -> state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_STATED_SHARES, dividend));
+    }
+
+    /** Follows a take-back, or the news of a pay date. A doubt that names this dividend passes to the one that is now paid last. */
+    public void mayBePaidSooner(Accrual dividend) {
+        if (!applies() || !state.cutOffs.coversAny(dividend.exTimeNs())) {
+            return;
+        }
+        StatedActions actions = state.statedActions;
+        actions
+                .accounts(account -> state.accounts.isDefined(account)
+                        && state.ownership.owns(account)
+                        && mayHide(state.history.of(account), dividend))
+                .stream()
+                .forEach(account -> state.dividends
+                        .unpaid(0, state.cutOffs.of(account).cashNs())
+                        .filter(other -> currencyOf(other) == currencyOf(dividend)
+                                && mayShareABreak(state.history.of(account), dividend, other))
+                        .findFirst()
+                        .filter(last -> !last.equals(dividend))
+                        .ifPresent(last -> actions.effects()
+                                .toAccount(
+                                        account,
+                                        new AccountEffect.NotedBeside(
+                                                dividend,
+                                                actions.doubt(
+                                                        Reason.Cause.DIVIDEND_ON_STATED_SHARES,
+                                                        last.instrument(),
+                                                        last.exTimeNs())))));
+    }
+
+    private boolean mayShareABreak(Shown shown, Accrual hidden, Accrual other) {
+        boolean hasStatementBetween = shown.checkedNs() > shown.openedNs()
+                && (hidden.exTimeNs() > shown.checkedNs()) != (other.exTimeNs() > shown.checkedNs());
+        return !hasStatementBetween && mayHide(shown, other);
     }
 
     /** Only the first statement after the ex time counts, but of those before the latest two it is not known which that was. */

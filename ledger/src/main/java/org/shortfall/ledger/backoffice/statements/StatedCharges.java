@@ -14,7 +14,7 @@ import org.shortfall.model.Trade;
 
 /** Judges charges that are first stated after a statement whose cash covers their trade. It can have had them only as a break. */
 public record StatedCharges(Sections state) {
-    /** Whether the account is sure to lack this cash, which a trade's charges add. It is flagged if that can't be told. They are from {@code earliestNs} or later. */
+    /** Whether to book this cash, which a trade's charges add. The account is flagged if it may have them. They are from {@code earliestNs} or later. */
     public boolean isLacked(Trade trade, long earliestNs, String currency, BigDecimal cash) {
         int account = state.names.accounts().id(trade.account());
         if (!state.cutOffs.coversCash(account, earliestNs)) {
@@ -34,14 +34,21 @@ public record StatedCharges(Sections state) {
                 && since.size() == 1
                 && since.getFirst().isOf(cash)) {
             new StatedMoney(state).explain(account, since.getFirst(), currencyId);
-        } else {
-            state.history.setAmended(account, state.postings.presentNs());
-            state.doubts.raise(
-                    account,
-                    StoredReason.of(Reason.Cause.CHARGE_AFTER_STATEMENT)
-                            .withInput(Phrase.of(Wording.CHARGES, trade.id()))
-                            .withDetail(Wording.CASH, cash.stripTrailingZeros().toPlainString(), currency));
+            return false;
         }
-        return false;
+        // An order's total from after the cut-off is live money, unless a break was large enough to hold it.
+        boolean isTaken = state.versions.has(RuleChange.TOTALS_SPAN_THEIR_DAY)
+                && !state.cutOffs.coversCash(account, trade.timeNs())
+                && since.stream().noneMatch(found -> found.holds(cash));
+        if (isTaken) {
+            state.cutOffs.pastChanged(account, state.progress.position());
+        }
+        state.history.setAmended(account, state.postings.presentNs());
+        state.doubts.raise(
+                account,
+                StoredReason.of(isTaken ? Reason.Cause.CHARGED_TWICE : Reason.Cause.CHARGE_AFTER_STATEMENT)
+                        .withInput(Phrase.of(Wording.CHARGES, trade.id()))
+                        .withDetail(Wording.CASH, cash.stripTrailingZeros().toPlainString(), currency));
+        return isTaken;
     }
 }

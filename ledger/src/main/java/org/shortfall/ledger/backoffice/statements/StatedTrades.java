@@ -175,7 +175,8 @@ public record StatedTrades(Sections state) {
             List.copyOf(state.doubts.onAccounts.allOf(account)).stream()
                     .map(AccountDoubts.Open::stored)
                     .filter(doubt -> doubt.cause() == Reason.Cause.BUST_AFTER_STATEMENT
-                            || doubt.cause() == Reason.Cause.CHARGE_AFTER_STATEMENT)
+                            || doubt.cause() == Reason.Cause.CHARGE_AFTER_STATEMENT
+                            || doubt.cause() == Reason.Cause.CHARGED_TWICE)
                     .forEach(doubt -> state.doubts.end(account, doubt.cause(), doubt.input()));
         }
     }

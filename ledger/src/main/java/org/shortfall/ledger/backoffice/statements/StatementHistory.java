@@ -43,6 +43,10 @@ public final class StatementHistory {
             return amount.signum() != 0 && LotHistory.isToTheCent(amount, money);
         }
 
+        boolean holds(BigDecimal money) {
+            return amount.signum() == money.signum() && amount.abs().compareTo(money.abs()) >= 0;
+        }
+
         public boolean isLike(int otherCurrency, BigDecimal other) {
             return currency == otherCurrency
                     && amount.signum() == other.signum()

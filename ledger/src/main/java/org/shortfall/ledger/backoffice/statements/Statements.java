@@ -58,6 +58,8 @@ public final class Statements {
         this.state = state;
         this.effects = effects;
         trades = new Trades(state, effects);
+        state.versions.onActivation(
+                RuleChange.OPENINGS_ACCRUE_DIVIDENDS, new OpeningDividends(state, effects)::noteEarlierOpenings);
     }
 
     public Verdict cutOff(CutOff cutOff) {
@@ -134,6 +136,7 @@ public final class Statements {
         Suspense.Waiting waiting = state.suspense.at(account, dismissal.position());
         if (waiting != null && waiting.input() instanceof Trade trade && state.suspense.isHeldByCutOff(waiting)) {
             new StatedTrades(state).dismissing(account, trade);
+            new OpeningDividends(state, effects).dismissed(account, trade);
         } else if (waiting != null
                 && waiting.input() instanceof CashMovement cash
                 && !state.versions.has(RuleChange.PAY_DATES)

@@ -224,6 +224,8 @@ public final class PriceDoubts {
             options.lookAgain(id);
             manual.follow(id);
             quiet.review(id);
+        } else if (now.inOverride() != null) {
+            manual.follow(id);
         }
         if (now.settlement() != null) {
             unmentioned.settled(id);

@@ -1,10 +1,13 @@
 package org.shortfall.ledger.market.prices;
 
+import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.protocol.ByteReader;
@@ -30,11 +33,20 @@ public final class VouchedPrices implements Section {
     long untilNs(int id) {
         PriceOverride override = state.adjustments.of(id).override();
         if (override != null) {
-            return Math.max(override.goodUntilNs(), kept(id, OF_OVERRIDE, override.timeNs()));
+            return mayBeLoweredTwice(id)
+                    ? 0
+                    : Math.max(override.goodUntilNs(), kept(id, OF_OVERRIDE, override.timeNs()));
         }
         RiskTerms terms = state.instruments.get(id).risk();
         Long stated = terms != null && state.prices.manual.isOpeningPrice(id) ? terms.goodUntilNs() : null;
         return stated != null ? stated : kept(id, OF_MARKET, state.prices.manual.marketPricedNs(id));
+    }
+
+    /** Whether the override is lowered by a dividend after which it may have been repeated. */
+    boolean mayBeLoweredTwice(int id) {
+        List<Dividend> since = state.adjustments.of(id).inOverride();
+        return since != null
+                && since.getFirst().exTimeNs() <= state.latestTerms.ofInstruments.timeNs(id, TermColumn.DROPPED_REPEAT);
     }
 
     /** Vouches for the instrument's latest price, if that is from this time. Returns whether it is now good for longer than it was. */
