@@ -787,6 +787,19 @@ class BookerTest extends BookerFixture {
     }
 
     @Test
+    void aSummarysBustWhoseLegsHaveNoPricesMustNameItsInstruments() {
+        declare("summaries");
+        cluster.client.submit(Instrument.stock("OTHER", ONE)).join();
+        book(report("17=S|442=3|" + LEGS));
+
+        assertThat(book(report("17=B|150=H|19=S|442=3|555=2|600=ACME|600=OTHER")))
+                .doesNotContain(SAVED);
+        assertFlagged("ACME 10", "BETA -20");
+        assertThat(book(report("17=C|150=H|19=S|442=3|555=2|600=BETA|600=ACME")))
+                .containsExactly(SAVED);
+    }
+
+    @Test
     void aWrappedBustNamesItsTradeByTheEndOfItsExecId() {
         String future = "55=ES|107=ESH7|167=FUT|150=2|";
         assertThat(book(

@@ -26,7 +26,6 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
-import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;

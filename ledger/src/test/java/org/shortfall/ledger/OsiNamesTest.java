@@ -118,6 +118,17 @@ class OsiNamesTest {
         firm.assertUnflagged("A", name, 1, -100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, true", "15, false"})
+    void aLateSplitFlagsATradeThatMayHaveFoundItsOptionByTheOldStrike(long splitS, boolean isFlagged) {
+        firm.stocks(100, "ELM");
+        firm.save(put("ELM-P40"), fill("ELM-P40"), StockDesk.split(1, "ELM", 2, 1, splitS));
+
+        assertThat(firm.desk.rig.margin("A").reasons().stream()
+                        .anyMatch(reason -> reason.message().contains(PUT)))
+                .isEqualTo(isFlagged);
+    }
+
     @Test
     void aCloseUnderAnOptionsNewSymbolFlagsNobodyAfterALateSplit() {
         firm.stocks(100, "ELM");

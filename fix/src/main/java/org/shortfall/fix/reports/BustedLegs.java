@@ -7,9 +7,20 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails.Busted;
+import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.Roots;
 
 /** What a bust of a spread's summary states of each leg. The shard compares that with the leg, as it does for any bust. */
 final class BustedLegs {
+    /** A defined instrument that a leg names. It may be only the root of that leg's contract. */
+    record Named(String name, Directory directory) {
+        boolean fits(Execution leg) {
+            String traded = leg.instrument();
+            return directory.symbolOf(name).equals(directory.symbolOf(traded))
+                    || Roots.isRootOf(name, true, traded, directory.find(traded));
+        }
+    }
+
     private BustedLegs() {}
 
     /**
@@ -20,6 +31,11 @@ final class BustedLegs {
     static List<Busted> of(Notice.SpreadAmended bust, List<Execution> standing) {
         List<Busted> booked = standing.stream().map(BustedLegs::figures).toList();
         if (bust.legs().isEmpty()) {
+            for (Named leg : bust.named()) {
+                if (standing.stream().noneMatch(leg::fits)) {
+                    throw new InvalidInputException("the bust names " + leg.name + ", and its spread has no such leg");
+                }
+            }
             return bust.lots().signum() == 0 ? List.of() : scaled(booked, bust.lots());
         }
         List<Busted> stated = bust.legs().stream().map(BustedLegs::figures).toList();

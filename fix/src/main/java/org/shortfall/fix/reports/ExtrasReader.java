@@ -2,7 +2,6 @@ package org.shortfall.fix.reports;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,7 +12,6 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails;
-import org.shortfall.model.Side;
 import org.shortfall.model.naming.Denomination;
 
 /**
@@ -134,11 +132,8 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
     }
 
     private List<String> currenciesOfLegs() {
-        Tags report = heading.report();
-        LocalDate date = heading.id(Side.BUY).tradeDate();
-        return (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
-                .stream()
-                        .flatMap(leg -> Stream.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date))))
+        return new Legs(heading, securities)
+                .readableNames().stream()
                         .flatMap(name -> Stream.ofNullable(securities.definition(name)))
                         .map(Instrument::currency)
                         .distinct()

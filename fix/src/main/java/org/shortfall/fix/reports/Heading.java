@@ -247,6 +247,15 @@ final class Heading {
         return event() == Event.TRADE ? tradeTimeNs() : Times.ofReportNs(tradeDate(), zone(), timeNs());
     }
 
+    /** Of the trade that it amends. A trade date may begin on the evening before. */
+    long earliestTradeNs() {
+        return Times.noonNs(tradeDate().minusDays(isDated() ? 1 : ExecutionId.MOST_DAYS_BACK + 1), zone());
+    }
+
+    long latestTradeNs() {
+        return Math.min(timeNs(), Times.noonNs(tradeDate().plusDays(1), zone()));
+    }
+
     /** For a report with no TransactTime. The time of sending is only the latest at which a trade may have been made. */
     Stream<UnknownTime> unknownTime() {
         return event() != Event.TRADE

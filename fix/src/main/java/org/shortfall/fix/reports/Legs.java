@@ -1,8 +1,10 @@
 package org.shortfall.fix.reports;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
@@ -52,6 +54,15 @@ record Legs(Heading heading, Securities securities) {
                     + fills.getFirst().instrument() + ", which may be only their product's code");
         }
         return fills;
+    }
+
+    List<String> readableNames() {
+        Tags report = heading.report();
+        LocalDate date = heading.id(Side.BUY).tradeDate();
+        return (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
+                .stream()
+                        .flatMap(leg -> Stream.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date))))
+                        .toList();
     }
 
     /** Follows {@link #read}. See {@link UnbookedFields}. */

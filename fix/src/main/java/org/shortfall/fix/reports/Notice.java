@@ -87,8 +87,11 @@ sealed interface Notice {
      * The same for all the legs of a summary.
      *
      * @param lots the summary's own quantity, or zero if it states none
+     * @param named the defined instruments that its legs name, with or without figures
      */
-    record SpreadAmended(Target target, boolean isBust, List<Execution> legs, BigDecimal lots) implements Notice {}
+    record SpreadAmended(
+            Target target, boolean isBust, List<Execution> legs, BigDecimal lots, List<BustedLegs.Named> named)
+            implements Notice {}
 
     /** What a correction gives its trade. The instrument is empty if it stays. */
     record Figures(String instrument, Quantity size, long price) {}

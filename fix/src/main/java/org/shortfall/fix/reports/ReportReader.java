@@ -64,11 +64,17 @@ final class ReportReader {
     }
 
     Meaning translate(String text) {
-        return translate(text, "");
+        return translate(text, "", null);
+    }
+
+    /** Reads a bust or correction by the names of its trade's time, and in that trade's contract if it names none. */
+    Meaning translate(String text, Execution trade) {
+        Meaning then = translate(text, "", trade.timeNs());
+        return then.text().isEmpty() ? then : translate(text, trade.instrument(), trade.timeNs());
     }
 
     /** @param traded the instrument of the trade that it amends, or empty if that is not known */
-    Meaning translate(String text, String traded) {
+    private Meaning translate(String text, String traded, @Nullable Long tradeNs) {
         Tags sent = Tags.parse(text, table);
         String type = sent.first(Field.MSG_TYPE);
         Tags inner = wrappedIn(sent, type);
@@ -90,13 +96,15 @@ final class ReportReader {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
             }
             boolean isIdle = headings.getFirst().event() == Event.NONE;
-            Directory then =
-                    isIdle ? directory : directory.at(headings.getFirst().namesNs());
+            Directory then = isIdle
+                    ? directory
+                    : directory.at(tradeNs == null ? headings.getFirst().namesNs() : tradeNs);
+            boolean needsTradesTime = !isIdle && tradeNs == null && dependsOnTradesTime(headings.getFirst());
             Securities securities = new Securities(session, then, contracts);
             List<Notice> notices = new ArrayList<>(headings.size());
             List<Extras> extras = new ArrayList<>(headings.size());
             for (int i = 0; !isIdle && i < headings.size(); i++) {
-                notices.add(notice(headings.get(i), securities, traded));
+                notices.add(notice(headings.get(i), securities, traded, needsTradesTime));
                 extras.add(
                         new ExtrasReader(headings.get(i), securities, legsComeApart).read(notices.getLast(), traded));
             }
@@ -117,7 +125,7 @@ final class ReportReader {
                     extras,
                     headings.getFirst().amends(),
                     List.of(),
-                    textIfNamesNoContract(text, headings.getFirst(), extras));
+                    needsTradesTime ? text : textIfNamesNoContract(text, headings.getFirst(), extras));
         } catch (RuntimeException e) {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
@@ -141,6 +149,26 @@ final class ReportReader {
                     headings.stream().flatMap(Heading::refusedTrade).toList(),
                     "");
         }
+    }
+
+    /** Whether a bust or correction names one contract at the earliest time that its trade can have, and another at the latest. */
+    private boolean dependsOnTradesTime(Heading heading) {
+        if (heading.event() != Event.BUST && heading.event() != Event.CORRECTION) {
+            return false;
+        }
+        Directory first = directory.at(heading.earliestTradeNs());
+        Directory last = directory.at(heading.latestTradeNs());
+        return !first.equals(last) && !namesIn(heading, first).equals(namesIn(heading, last));
+    }
+
+    private List<String> namesIn(Heading heading, Directory names) {
+        Securities securities = new Securities(session, names, contracts);
+        Tags report = heading.report();
+        return report.has(Field.LEG_SYMBOL) && isSummary(heading)
+                ? new Legs(heading, securities).readableNames()
+                : Stream.ofNullable(Heading.ifReadable(() ->
+                                securities.name(report, heading.id(Side.BUY).tradeDate())))
+                        .toList();
     }
 
     private static @Nullable Tags wrappedIn(Tags sent, String type) {
@@ -186,7 +214,7 @@ final class ReportReader {
                 .toList();
     }
 
-    private Notice notice(Heading heading, Securities securities, String traded) {
+    private Notice notice(Heading heading, Securities securities, String traded, boolean needsTradesTime) {
         Tags report = heading.report();
         Event event = heading.event();
         if (event == Event.ORDER_TOTAL) {
@@ -219,7 +247,10 @@ final class ReportReader {
                     && (describesItsTrade
                             || securities.pricesDependOnContract(name, heading.currency())
                             || ChargeFields.dependOnContract(heading));
-            return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price), needsItsTrade);
+            return new Notice.Amended(
+                    target(heading, id.side()),
+                    new Notice.Figures(name, size, price),
+                    needsItsTrade || needsTradesTime);
         }
         return new Notice.Traded(
                 new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs()),
@@ -266,7 +297,11 @@ final class ReportReader {
             boolean givesNoLegs = isBust && (lots.signum() == 0 || !report.states(Field.LEG_LAST_PX));
             List<Execution> stated = givesNoLegs ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
             return new Notice.SpreadAmended(
-                    target(heading, Side.BUY), isBust, requireNonNullElse(stated, List.of()), lots);
+                    target(heading, Side.BUY),
+                    isBust,
+                    requireNonNullElse(stated, List.of()),
+                    lots,
+                    namedLegs(heading, securities.directory()));
         }
         ExecutionId id = heading.id(Side.BUY);
         long timeNs = heading.tradeTimeNs();
@@ -288,6 +323,14 @@ final class ReportReader {
             return new Notice.Spread(
                     id, heading.order(), timeNs, List.of(), String.valueOf(e.getMessage()), legs.otherAccounts(), null);
         }
+    }
+
+    private List<BustedLegs.Named> namedLegs(Heading heading, Directory names) {
+        return new Legs(heading, new Securities(session, names, contracts))
+                .readableNames().stream()
+                        .filter(name -> names.find(name) != null)
+                        .map(name -> new BustedLegs.Named(name, names))
+                        .toList();
     }
 
     private static boolean isSummary(Heading heading) {

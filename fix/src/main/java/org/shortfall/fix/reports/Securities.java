@@ -55,6 +55,10 @@ final class Securities {
         this.contracts = contracts;
     }
 
+    Directory directory() {
+        return directory;
+    }
+
     Map<String, String> claims() {
         if (unchecked.isEmpty()) {
             return Map.of();

@@ -147,11 +147,19 @@ final class Targets {
                 .values());
     }
 
-    /** Empty if the trade has not come. */
-    Optional<Execution> tradeOf(Notice.Target target) {
-        return find(target, target.refs(), List.of(target.id().side())).stream()
-                .findFirst()
-                .flatMap(sightings::tradeOf);
+    /** The trade that it amends, or a spread's first leg. Empty if that has not come. */
+    Optional<Execution> tradeOf(Notice notice) {
+        List<Sighting> seen = switch (notice) {
+            case Notice.Amended it ->
+                find(it.target(), it.target().refs(), List.of(it.target().id().side()));
+            case Notice.SpreadAmended it -> find(it.target(), firstLegsOf(it.target()), List.of(Side.values()));
+            default -> List.of();
+        };
+        return seen.stream().findFirst().flatMap(sightings::tradeOf);
+    }
+
+    private static List<String> firstLegsOf(Notice.Target target) {
+        return target.refs().stream().map(name -> ExecutionId.ofLeg(name, 1)).toList();
     }
 
     /** The same doubt for each other account that has a trade of these names, or a leg of such a summary. */
@@ -204,8 +212,7 @@ final class Targets {
     /** For a summary whose legs were booked from it. */
     private Step ofLegs(Notice.SpreadAmended amended, List<Charge> charges) {
         Notice.Target target = amended.target();
-        List<String> firstLegs =
-                target.refs().stream().map(ref -> ExecutionId.ofLeg(ref, 1)).toList();
+        List<String> firstLegs = firstLegsOf(target);
         ExecutionId first = find(target, firstLegs, List.of(Side.values())).stream()
                 .map(Sighting::id)
                 .findFirst()

@@ -182,6 +182,15 @@ class ReportReaderTest {
 
         assertThat(((Notice.Traded) meaning.notices().getFirst()).execution().instrument())
                 .isEqualTo(name);
+
+        Meaning early = reader.translate(Texts.message(FILL, terms + "|17=C|150=G|19=X|60=20260305-12:00:00"));
+        Meaning correction = reader.translate(
+                early.text(), ((Notice.Traded) meaning.notices().getFirst()).execution());
+
+        assertThat(((Notice.Amended) early.notices().getFirst()).needsItsTrade())
+                .isTrue();
+        assertThat(((Notice.Amended) correction.notices().getFirst()).figures().instrument())
+                .isEqualTo(name);
     }
 
     @ParameterizedTest

@@ -150,6 +150,8 @@ public enum Wording {
     ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
     ADJUSTED_AS("an adjustment was sent for %s, which was no longer its name by then: send it under the new name"),
     TRADED_AS("%s was by then another contract's symbol: reconcile the account, and dismiss this"),
+    TRADED_BY_OLD_TERMS(
+            "a trade that came as %s, or by those terms, was of another contract: correct any such trade, and dismiss this"),
     QUOTED_AS("its mark came under %s, which was by then another contract's symbol: price it, then confirm it"),
     QUOTE_WENT_ASTRAY("a price under %s reached the contract that had that symbol before: price it, then confirm it"),
     QUOTED_AT_RENAMING("its mark may be that of another owner of the name %s: its next price ends this, or confirm it"),

@@ -55,6 +55,7 @@ public record Converter(Sections state, Effects effects) {
         effects.toHolders(new BookEffect.SplitLots(payouts, effectiveNs, state.statements.cutOffsOver(effectiveNs)));
         early.forEach(trade -> book(trade, trade.millionths()));
         early.forEach(state.statedActions::rebooked);
+        new OptionSymbols(state, effects).doubtTradesByOldTerms(early);
         state.suspense.checkHoldingsAgain();
         return state.delivered.converted(instruments, effectiveNs, early);
     }

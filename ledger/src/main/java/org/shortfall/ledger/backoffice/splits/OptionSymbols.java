@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -14,8 +17,10 @@ import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.naming.OsiNames;
 import org.shortfall.model.naming.OsiSymbol;
 
 /**
@@ -122,6 +127,32 @@ public record OptionSymbols(Sections state, Effects effects) {
         if (state.instruments.latestTick(option).timeNs() >= effectiveNs) {
             state.doubts.raiseOnInstrument(option, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.QUOTED_AS, old));
         }
+    }
+
+    /** An option of the firm's own naming loses no name, but these trades may have found it by terms that it no longer had. */
+    void doubtTradesByOldTerms(List<RecentFills.Trade> since) {
+        if (!state.versions.has(RuleChange.LATE_ACTIONS_DOUBT_TRADES_BY_TERMS)) {
+            return;
+        }
+        since.stream()
+                .filter(trade -> state.instruments.isOption(trade.instrument()))
+                .collect(Collectors.groupingBy(RecentFills.Trade::instrument, TreeMap::new, Collectors.toList()))
+                .forEach((option, trades) -> lostTerms(option)
+                        .ifPresent(symbol -> trades.forEach(trade -> state.doubts.raise(
+                                trade.account(),
+                                StoredReason.of(Reason.Cause.LATE_SPLIT)
+                                        .withInstrument(names().name(option))
+                                        .withDetail(Wording.TRADED_BY_OLD_TERMS, symbol)))));
+    }
+
+    /** The symbol that found the option by its terms until its latest conversion, and no longer does. */
+    private Optional<String> lostTerms(int option) {
+        Instrument underlying = state.instruments.given(state.instruments.underlying(option));
+        Instrument before = state.adjustments.of(option).conversions().getLast().before();
+        List<String> present = OsiNames.symbolsOf(state.instruments.given(option), underlying);
+        return OsiNames.symbolsOf(before, underlying).stream()
+                .filter(symbol -> !canBeRenamed(option) && !present.contains(symbol))
+                .findFirst();
     }
 
     /** A quote that reached the name's last owner since the effective time was for this option, which therefore lacks it. */
