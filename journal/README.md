@@ -182,3 +182,4 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [spreads-across-nodes.md](spreads-across-nodes.md): What ties a spread's forms together.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.
+[after-version-6.patch](prototypes/after-version-6.patch), against 2925636e, has speed work on schedules and the fill index, runs on three sites and a rewrite of the manual. It failed CI and never landed, and only its bug fixes were taken.
