@@ -76,3 +76,29 @@ book names. And the gateway shared a stream event between subscribers by its tag
 
 Expiry goes by each node's clock. The journal's time would be the same everywhere, but it stands still on an idle or cut-off shard, where the token would then read for ever.
 No expiry is set by default, because a venue's token that ends unnoticed stops its fills.
+
+## Whom an input or a query can affect
+
+`Holder` used to check the names that an input has. One that names only a source, such as a gap, then passed for a token that is limited to accounts.
+
+| Option | Verdict |
+|---|---|
+| Refuse the three kinds that were reported | The next kind would pass again |
+| Allow such a token only inputs that name an account | Right today, but nothing would ask for the sources of a new kind |
+| **`InputReach`: a switch with no default, from each kind to whom it can affect** | Chosen. `ScopedQueries` has the same for queries |
+
+`ClientIsolationTest` checks the declarations against the ledger, on random journals with every kind. Its first form ran each journal with and without one client's inputs, and compared the others' whole answers. That showed what clients still share:
+
+- Trade dates of over a week ago. A shard keeps the seven newest that anybody has used.
+- The firm's refusals and doubts. It can't redefine what any client holds, and the flag for an action from before a join differed too.
+- The times that were given to undated rows. Another account's fill with the very same time counts as undated too, and is flagged if its price suits the shares from before a split. The test for it is expected to fail.
+
+## A node's own rights
+
+A node's certificate still has every role. Its gateway sends all callers' inputs in its own name, so narrowing that takes three changes, and none was built:
+
+1. A client for each administrator's token at the gateway. Nodes could insist on it only once every shard has left version 6.
+2. Carried batches that are tied to the shard in the sender's certificate. Otherwise a node could carry itself a new token.
+3. Another credential for dialled FIX sessions, which have no token and book into every shard.
+
+Even then a host of shard 1 could lead that shard and journal what it likes, and any node could read and book for every account.

@@ -15,4 +15,7 @@
   | Make `revoke` need shard 1 | A stolen token could then go on booking in every running shard while shard 1 is down. That takes one outage, and this bug takes two |
   | Refuse them for a fixed time | The fills are booked once it is over |
 
+- **Narrowed:** It no longer passes in silence. A node notes the writers that it admits until every shard has answered it (`UnconfirmedTokens`). If the revocation of one then comes from a shard that had not, the node opens
+  the gap `revoked-NAME`. `UnconfirmedTokensTest` and `TokenTest.aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts` cover it. The notes are in memory, so a node that restarts again before the other
+  shard returns forgets them, and `admin.token` is not noted. Journaling them would take a new kind of input.
 - **Cost:** One round of questions after an outage of over a second, or up to two seconds if another shard is down.

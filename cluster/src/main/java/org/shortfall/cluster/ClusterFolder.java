@@ -49,6 +49,12 @@ public record ClusterFolder(Path path, ClusterConfig config) {
                 : NodeCredentials.parse(readSecret(nodeTokenFile()), nodeTokenFile());
     }
 
+    /** False too if the folder has no readable file to tell by, as a client's need not. */
+    public boolean isAdminToken(String apiToken) {
+        return Files.isReadable(Files.exists(adminTokenFile()) ? adminTokenFile() : nodeTokenFile())
+                && nodeCredentials().equals(NodeCredentials.of(apiToken));
+    }
+
     private static String readSecret(Path file) {
         Checks.require(Files.exists(file), file + " does not exist");
         try {

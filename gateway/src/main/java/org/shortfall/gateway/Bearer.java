@@ -86,7 +86,7 @@ final class Bearer {
     private static CompletableFuture<Boolean> orLapsed(CompletableFuture<Boolean> cleared) {
         return cleared.orTimeout(LEADER_WAIT_MS, TimeUnit.MILLISECONDS).exceptionally(_ -> {
             throw HttpFailure.busy(
-                    "this node has reached no leader for over %d s, so the API token may have been revoked; use another site, or admin.token on this node's host"
+                    "this node has reached no leader for over %d s, so the API token may have been revoked; use another site, or a command with admin.token on this node's host"
                             .formatted(TimeUnit.MILLISECONDS.toSeconds(Grant.TRUSTED_FOR_MS)));
         });
     }

@@ -87,6 +87,7 @@ public final class Gateway implements AutoCloseable {
         router = new Router(
                 routes(node, folder.nodeCredentials()),
                 access,
+                !cluster.tls(),
                 new Revocations(trades.forShortCalls()),
                 agreedNs,
                 Token.empty(cluster.id().toString(), cluster.shardCount()));

@@ -19,10 +19,15 @@ import org.shortfall.model.Role;
 import org.shortfall.model.Token;
 import org.shortfall.transport.Sockets;
 
-/** Turns a request's head into a call, or refuses it before any of its body is kept. */
+/**
+ * Turns a request's head into a call, or refuses it before any of its body is kept.
+ *
+ * @param hasOneHost true of a cluster without TLS. In any other, an HTTP caller can't prove that it is on the node's host
+ */
 record Router(
         List<HttpRoute> routes,
         Access access,
+        boolean hasOneHost,
         Revocations revocations,
         Supplier<OptionalLong> agreedNs,
         Token emptyToken) {
@@ -44,7 +49,7 @@ record Router(
                         bearerToken(head),
                         needed,
                         showsOnlyNodes,
-                        Sockets.isFromThisHost(caller.channel()),
+                        hasOneHost,
                         access,
                         revocations);
         HttpCall call = new HttpCall(

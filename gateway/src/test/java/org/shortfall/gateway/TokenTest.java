@@ -1,5 +1,7 @@
 package org.shortfall.gateway;
 
+import org.shortfall.protocol.service.Query;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,6 +144,30 @@ class TokenTest {
     }
 
     @Test
+    void aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts() throws Exception {
+        List<String> first = List.of("a1", "b1", "c1");
+        List<String> second = List.of("a2", "b2", "c2");
+        try (HttpCluster own = new HttpCluster(folder.resolve("in turns"), 2, false);
+                ShortfallClient admin = ShortfallClient.open(
+                        ClientOptions.of(own.folder, "a", own.folder.adminToken()).withTimeout(Duration.ofSeconds(3)))) {
+            String account = own.nameIn(1, "A");
+            own.save("/v1/accounts", "[{'account':'" + account + "','cash':'0'}]");
+            String secret = issue(own, "stolen", "admin");
+            first.forEach(own::stopNode);
+            new ApiTokens(admin).revoke("stolen").join();
+            second.forEach(own::stopNode);
+            first.forEach(own::startNode);
+            String cash = "[{'source':'bank','sequence':1,'account':'%s','amount':'9','time':'%s'}]".formatted(account, Instant.now());
+            HttpCluster.patiently(() -> own.send(own.request("a1", "/v1/cash", secret)
+                    .POST(HttpRequest.BodyPublishers.ofString(cash.replace('\'', '"'))))).ok();
+
+            second.forEach(own::startNode);
+
+            HttpCluster.await(() -> own.get("a1", "/v1/accounts/" + account).text().contains("revoked-stolen"));
+        }
+    }
+
+    @Test
     void mistakesAreNamed() throws Exception {
         cluster.post("a1", "/v1/tokens", "{'name':'x','roles':['write']}").isError(400, "no role 'write'");
         cluster.post("a1", "/v1/tokens", "{'name':'x','roles':'read'}").isError(400, "array of strings");
@@ -199,7 +225,7 @@ class TokenTest {
     @Test
     @ExpectedToFail(
             value =
-                    "A node that has missed the revocation of admin.token shows it status and metrics, and honours it from its own host",
+                    "A node that has missed the revocation of admin.token shows it status and metrics",
             withExceptions = AssertionError.class)
     void aNodeThatIsAloneRefusesARevokedAdminToken() throws Exception {
         try (HttpCluster own = new HttpCluster(folder.resolve("revoked"), 1, false)) {
@@ -211,7 +237,7 @@ class TokenTest {
 
     @Test
     void aNodeThatIsAloneTrustsTheAdminTokenOnlyFromItsOwnHost() throws Exception {
-        try (HttpCluster own = new HttpCluster(folder.resolve("alone"), 1, false)) {
+        try (HttpCluster own = new HttpCluster(folder.resolve("alone"), 1, true)) {
             String old = revokeAdminTokenWhileC1IsDown(own);
 
             try (ShortfallClient node = ShortfallClient.open(
@@ -224,10 +250,19 @@ class TokenTest {
                             .hasMessageContaining("admin.token");
                 }
             }
-            assertThat(replyForAnotherHost(own.gateways.get("c1"), READ + "?stale=ok", old))
-                    .contains(" 503 ", "admin.token");
-            assertThat(replyForAnotherHost(own.gateways.get("c1"), "/v1/tokens", old))
-                    .contains(" 503 ", "admin.token");
+            // These come from loopback, as they would through a proxy on the host.
+            own.send(own.request("c1", READ + "?stale=ok", old)).isError(503, "admin.token");
+            own.send(own.request("c1", "/v1/tokens", old)).isError(503, "admin.token");
+            ClusterFolder withoutKeys = new ClusterFolder(folder.resolve("elsewhere"), own.folder.config());
+            Files.createDirectories(withoutKeys.tlsFolder());
+            Files.copy(own.folder.caCertificate(), withoutKeys.caCertificate());
+            Files.copy(own.folder.adminTokenFile(), withoutKeys.adminTokenFile());
+            Query.Attest attest = new Query.Attest("kim", "the others are lost");
+            try (ShortfallClient remote = ShortfallClient.open(ClientOptions.of(withoutKeys, "c", old));
+                    ShortfallClient local = ShortfallClient.open(ClientOptions.of(own.folder, "c", old))) {
+                assertThatThrownBy(remote.queryNode("c1", attest)::join).hasMessageContaining("admin.token");
+                assertThat(local.queryNode("c1", attest).join().name()).isEqualTo("c1");
+            }
             own.send(own.request("c1", "/v1/status", old)).ok();
         }
     }
@@ -345,33 +380,5 @@ class TokenTest {
         List.of("a1", "b1").forEach(own::stopNode);
         own.startNode("c1");
         return old;
-    }
-
-    /** Gives the gateway a loopback connection that reports another host's address as its peer's. Nothing is sent to that address. */
-    private static String replyForAnotherHost(Gateway gateway, String path, String token) throws Exception {
-        var loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        try (ServerSocketChannel port =
-                        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-                Socket caller = new Socket(
-                        InetAddress.getLoopbackAddress(), port.socket().getLocalPort())) {
-            NioSocketChannel accepted = new NioSocketChannel(port.accept()) {
-                @Override
-                protected SocketAddress remoteAddress0() {
-                    return new InetSocketAddress(InetAddress.ofLiteral("192.0.2.1"), 1);
-                }
-            };
-            loop.submit(() -> {
-                        var _ = loop.register(accepted);
-                        gateway.accept(accepted);
-                    })
-                    .sync();
-            caller.getOutputStream()
-                    .write(("GET " + path + " HTTP/1.1\r\nHost: c1\r\nConnection: close\r\nAuthorization: Bearer "
-                                    + token + "\r\n\r\n")
-                            .getBytes(StandardCharsets.UTF_8));
-            return new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        } finally {
-            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
-        }
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.model;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,11 @@ public record Scope(
 
     boolean namesSource(String source) {
         return matches(sources, source);
+    }
+
+    /** Those of its names and prefixes that stand for the source. */
+    public Stream<String> patternsOf(String source) {
+        return sources.stream().filter(pattern -> matches(List.of(pattern), source));
     }
 
     public boolean namesEveryFeed() {

@@ -40,7 +40,7 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new NumberCourier(sender, node, replica));
                 opened.keep(new LookAlikeWatch(sender, node, replica));
-                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
+                opened.keep(new LagWatch(sender, node, replica.propagationLag()));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
                     opened.keep(new UpgradeWatch(sender.client()::status, replica.versions()::onOtherShards));
                 }

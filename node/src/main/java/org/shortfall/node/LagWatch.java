@@ -1,5 +1,7 @@
 package org.shortfall.node;
 
+import org.shortfall.client.ShardSender;
+import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,11 @@ final class LagWatch implements AutoCloseable {
     private final int shard;
     private final PropagationLag lag;
     private final Thread thread;
+    private final List<Integer> others;
+    private final LateRevocations lateRevocations;
+
+    /** The shards that have not said, since this node came back, that it has all of their revocations. */
+    private final Set<Integer> unconfirmed = ConcurrentHashMap.newKeySet();
     private final Semaphore returned = new Semaphore(0);
 
     /** What the other shards last said, by shard. */
@@ -54,12 +61,18 @@ final class LagWatch implements AutoCloseable {
     /** By shard. One is asked only while this shard lacks a revocation of its. */
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
-    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag) {
-        this.client = client;
+    LagWatch(ShardSender sender, NodeConfig node, PropagationLag lag) {
+        client = sender.client();
         this.lag = lag;
         shard = node.shard();
         lag.setAwaitsOtherShards(true);
-        lag.whenBack(returned::release);
+        others = IntStream.rangeClosed(1, client.cluster().shardCount()).filter(other -> other != node.shard()).boxed().toList();
+        lateRevocations = new LateRevocations(sender, shard);
+        unconfirmed.addAll(others);
+        lag.whenBack(() -> {
+            unconfirmed.addAll(others);
+            returned.release();
+        });
         lag.setMayLackAnything(shard != FirmOrder.DECIDING_SHARD);
         thread = Thread.ofVirtual().name(node.name() + "-lag").start(this::run);
     }
@@ -102,15 +115,15 @@ final class LagWatch implements AutoCloseable {
     private void askOtherShards() throws InterruptedException {
         returned.drainPermits();
         Runnable asked = lag.beginAsking();
-        CompletableFuture<?>[] replies = IntStream.rangeClosed(
-                        1, client.cluster().shardCount())
-                .filter(other -> other != shard)
-                .mapToObj(other -> client.query(
+        CompletableFuture<?>[] replies = others.stream().map(other -> client.query(
                                 other,
                                 new Query.Propagation(takenFrom(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)
                         .thenCompose(status -> {
                             heard.put(other, status.value());
+                            if (!status.value().awaitsRevocation() && unconfirmed.remove(other)) {
+                                findLateRevocations();
+                            }
                             return askWhatIsRevoked(other, status);
                         }))
                 .toArray(CompletableFuture<?>[]::new);
@@ -120,7 +133,13 @@ final class LagWatch implements AutoCloseable {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
         refuseWhatIsRevoked();
+        findLateRevocations();
         asked.run();
+        lateRevocations.send();
+    }
+
+    private synchronized void findLateRevocations() {
+        lag.tokensRevokedUnawares(Set.copyOf(unconfirmed)).forEach(lateRevocations::add);
     }
 
     private CompletableFuture<?> askWhatIsRevoked(int other, Seen<PropagationStatus> status) {

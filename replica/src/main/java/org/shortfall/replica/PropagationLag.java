@@ -33,6 +33,14 @@ public final class PropagationLag {
         progress.setLackedRevocations(lacked);
     }
 
+    /** See {@link UnconfirmedTokens#review}. */
+    public synchronized List<String> tokensRevokedUnawares(Set<Integer> unheard) {
+        Ledger ledger = progress.latest();
+        return ledger == null
+                ? List.of()
+                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken);
+    }
+
     /** While it is set, every answer is stale. */
     public void setLacksMarginRules(boolean lacks) {
         progress.setLacksMarginRules(lacks);

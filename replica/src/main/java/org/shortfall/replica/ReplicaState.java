@@ -20,6 +20,8 @@ import org.shortfall.protocol.service.Reply;
 public final class ReplicaState {
     private static final long NEVER = Long.MIN_VALUE;
 
+    final UnconfirmedTokens unconfirmedTokens = new UnconfirmedTokens();
+
     private volatile @Nullable Ledger latest;
     private volatile @Nullable Ledger readable;
     private volatile Predicate<String> revoked = _ -> false;
@@ -104,10 +106,12 @@ public final class ReplicaState {
         }
         Grant.Knowledge behind =
                 outOfTouchMs(nowNs) > Grant.TRUSTED_FOR_MS ? Grant.Knowledge.LAPSED : Grant.Knowledge.BEHIND;
-        return new Grant(
+        Grant grant = new Grant(
                 roles,
                 undecided || isCutOff(nowNs) || returnsAskedAbout != returns.get() ? behind : Grant.Knowledge.CURRENT,
                 holder);
+        unconfirmedTokens.note(tokenHash, grant);
+        return grant;
     }
 
     /** Whether the shard may still lack inputs that a recovery lost. */

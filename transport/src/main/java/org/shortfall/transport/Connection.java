@@ -69,6 +69,7 @@ public sealed interface Connection permits SocketConnection, MemoryConnection {
 
     String remoteAddress();
 
+    /** Whether the caller has shown this very node's key. An address proves nothing, as a proxy may run on the host. Without TLS, a cluster has one host. */
     boolean isFromThisHost();
 
     void close();

@@ -1,5 +1,8 @@
 package org.shortfall.transport;
 
+import java.util.stream.Collectors;
+import java.nio.file.Files;
+import java.util.Map;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,9 @@ public final class Dialer {
     private final Tls tls;
     private final @Nullable NodeConfig self;
 
+    /** By the name of the node that is dialled. */
+    private final Map<String, Tls> ofOwnHost;
+
     /** For a client at the given site. */
     public Dialer(ClusterFolder folder, String site) {
         this(folder, site, null);
@@ -28,10 +34,22 @@ public final class Dialer {
 
     /** The same, showing the certificate of {@code self} if that is a node. */
     public Dialer(ClusterFolder folder, String site, @Nullable NodeConfig self) {
+        this(folder, site, self, Map.of());
+    }
+
+    private Dialer(ClusterFolder folder, String site, @Nullable NodeConfig self, Map<String, Tls> ofOwnHost) {
+        this.ofOwnHost = ofOwnHost;
         this.config = folder.config();
         this.self = self;
         this.site = config.site(site).name();
         this.tls = self == null ? Tls.forClient(folder) : Tls.forDialingPeer(folder, self);
+    }
+
+    /** For a client with the admin token. A node whose key is in the folder is shown that key, to prove that the call is from its host. */
+    public static Dialer ofAdministrator(ClusterFolder folder, String site) {
+        return new Dialer(folder, site, null, folder.config().nodes().stream()
+                .filter(node -> Files.isReadable(folder.privateKey(node)) && Files.isReadable(folder.certificate(node)))
+                .collect(Collectors.toMap(NodeConfig::name, node -> Tls.forDialingPeer(folder, node))));
     }
 
     /**
@@ -59,13 +77,13 @@ public final class Dialer {
                 Sockets.close(channel);
                 return null;
             });
-            tls.secureDialed(channel, node);
+            ofOwnHost.getOrDefault(node.name(), tls).secureDialed(channel, node);
             Handshake.await(
                     channel,
                     _ -> {
                         Frames.trust(channel);
                         result.complete(
-                                SocketConnection.open(channel, loop, Connection.Credential.NONE, null, listeners));
+                                SocketConnection.open(channel, loop, Connection.Credential.NONE, false, null, listeners));
                     },
                     failed);
             Handshake.greet(

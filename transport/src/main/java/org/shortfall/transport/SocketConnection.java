@@ -37,8 +37,10 @@ final class SocketConnection implements Connection {
     private final CallerMemory.@Nullable Share share;
 
     private final Credential credential;
+    private final boolean isFromThisHost;
 
-    private SocketConnection(Channel channel, NetworkLoop loop, Credential credential, @Nullable CallerMemory memory) {
+    private SocketConnection(Channel channel, NetworkLoop loop, Credential credential, boolean isFromThisHost, @Nullable CallerMemory memory) {
+        this.isFromThisHost = isFromThisHost;
         this.credential = credential;
         this.channel = channel;
         this.loop = loop;
@@ -50,9 +52,10 @@ final class SocketConnection implements Connection {
             Channel channel,
             NetworkLoop loop,
             Credential credential,
+            boolean isFromThisHost,
             @Nullable CallerMemory memory,
             Function<Connection, Listener> listeners) {
-        SocketConnection connection = new SocketConnection(channel, loop, credential, memory);
+        SocketConnection connection = new SocketConnection(channel, loop, credential, isFromThisHost, memory);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addFirst(new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true));
         channel.pipeline().addLast(connection.new Inbound(listeners.apply(connection)));
@@ -143,7 +146,7 @@ final class SocketConnection implements Connection {
 
     @Override
     public boolean isFromThisHost() {
-        return Sockets.isFromThisHost(channel);
+        return isFromThisHost;
     }
 
     @Override

@@ -154,12 +154,4 @@ public final class Sockets {
             var _ = loop.netty().register(registered);
         }
     }
-
-    /** A process that dials one of its own host's addresses is given that address, or a loopback one, as its own. */
-    public static boolean isFromThisHost(Channel channel) {
-        return channel.remoteAddress() instanceof InetSocketAddress remote
-                && channel.localAddress() instanceof InetSocketAddress local
-                && (remote.getAddress().isLoopbackAddress()
-                        || remote.getAddress().equals(local.getAddress()));
-    }
 }

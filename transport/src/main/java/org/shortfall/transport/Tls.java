@@ -1,5 +1,6 @@
 package org.shortfall.transport;
 
+import org.shortfall.cluster.NodeConfig;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -152,20 +153,29 @@ public final class Tls {
     boolean vouchesFor(Channel channel, VoterConfig claimed, PeerCertificates seen) {
         return context == null
                 || certificateOf(channel)
-                        .filter(shown ->
-                                shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
+                        .filter(shown -> isOf(claimed, shown))
                         .filter(shown ->
                                 seen.admits(claimed.name(), shown.getNotBefore().toInstant(), renewed))
                         .isPresent();
     }
 
-    /** The cluster's authority issues certificates only to its nodes. */
-    Connection.Credential credentialOf(Channel channel) {
+    /** A witness has a certificate too, for voting. That gives it no rights as a client. */
+    Connection.Credential credentialOf(Channel channel, List<NodeConfig> nodes) {
         return certificateOf(channel)
+                .filter(shown -> nodes.stream().anyMatch(node -> isOf(node, shown)))
                 .map(shown -> shown.getNotBefore().toInstant().isBefore(renewed)
                         ? Connection.Credential.REPLACED
                         : Connection.Credential.PRESENT)
                 .orElse(Connection.Credential.NONE);
+    }
+
+    /** See {@link Connection#isFromThisHost}. */
+    boolean isFromHostOf(NodeConfig node, Channel channel) {
+        return context == null || credentialOf(channel, List.of(node)) == Connection.Credential.PRESENT;
+    }
+
+    private static boolean isOf(VoterConfig voter, X509Certificate shown) {
+        return shown.getSubjectX500Principal().getName().equals("CN=" + voter.name());
     }
 
     private static Optional<X509Certificate> certificateOf(Channel channel) {

@@ -1,5 +1,8 @@
 package org.shortfall.transport;
 
+import org.shortfall.cluster.VoterConfig;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -173,6 +176,22 @@ class ConnectionTest {
             assertThat(server.opened.take().credential())
                     .isEqualTo(holder.equals(old) ? Connection.Credential.REPLACED : Connection.Credential.PRESENT);
         }
+    }
+
+    @Test
+    void aWitnessesCertificateIsNoCredentialAtTheClientPort() throws Exception {
+        ClusterFolder folder = Provisioner.create(
+                temp.resolve("nine"), Topologies.withLocalWitnesses(Topologies.local(1, Topologies.freeBasePort(), true)));
+        NodeConfig a1 = folder.config().node("a1");
+        NodeConfig b1 = folder.config().node("b1");
+        VoterConfig witness = folder.config().witnesses().getFirst();
+        Files.copy(folder.privateKey(witness), folder.privateKey(b1), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(folder.certificate(witness), folder.certificate(b1), StandardCopyOption.REPLACE_EXISTING);
+        ClientPort.listen(folder, a1, List.of(serverLoop), server::open);
+
+        new Dialer(folder, "b", b1).dial(a1, clientLoop, client::open).join();
+
+        assertThat(server.opened.take().credential()).isEqualTo(Connection.Credential.NONE);
     }
 
     @Test

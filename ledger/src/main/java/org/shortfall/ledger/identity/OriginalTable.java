@@ -1,5 +1,7 @@
 package org.shortfall.ledger.identity;
 
+import org.agrona.collections.Hashing;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +29,9 @@ public final class OriginalTable {
 
     private final @Nullable OriginalBlock[] blocks;
     private final int mask;
+
+    /** Without it, a sender could choose numbers that all share one chain. No result depends on it. */
+    private final long secret = new SecureRandom().nextLong();
 
     // Both hold the low half of an ordinal.
     private final int[] heads;
@@ -156,9 +161,9 @@ public final class OriginalTable {
         return linkedTo - 1 - Integer.toUnsignedLong((int) (linkedTo - 1) - low);
     }
 
-    private int chain(int source, long sequence) {
+    int chain(int source, long sequence) {
         long neighbourhood = (sequence >>> NEIGHBOUR_BITS) + ((long) source << 40);
-        int start = (int) ((neighbourhood * 0x9E3779B97F4A7C15L) >>> 40);
+        int start = Hashing.hash(neighbourhood ^ secret);
         return (start + ((int) sequence >>> SHARING_BITS)) & mask;
     }
 

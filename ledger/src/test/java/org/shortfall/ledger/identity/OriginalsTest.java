@@ -108,4 +108,19 @@ class OriginalsTest {
                     .isEqualTo(n < 2 * OriginalBlock.ROWS ? new Original.Saved(n, 0) : null);
         }
     }
+
+    @Test
+    void numbersThatCollideInOneTableAreSpreadOutInAnother() {
+        OriginalTable known = new OriginalTable(1 << 16);
+        OriginalTable other = new OriginalTable(1 << 16);
+
+        long chains = LongStream.iterate(0, number -> number + 4096)
+                .filter(number -> known.chain(1, number) == 0)
+                .limit(50)
+                .map(number -> other.chain(1, number))
+                .distinct()
+                .count();
+
+        assertThat(chains).isGreaterThan(25);
+    }
 }

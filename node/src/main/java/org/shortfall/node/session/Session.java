@@ -113,7 +113,8 @@ final class Session implements Connection.Listener {
         boolean isNode = switch (connection.credential()) {
             case NONE -> false;
             case REPLACED -> access.isNodesSecret(hello.apiToken());
-            case PRESENT -> true;
+            // An administrator shows a key only to prove its host, and is judged by its token.
+            case PRESENT -> !access.isAdminToken(hello.apiToken());
         };
         Permissions permissions = new Permissions(
                 isNode ? () -> Access.ADMIN : access.grantOf(hello.apiToken()), connection.isFromThisHost());
@@ -121,7 +122,8 @@ final class Session implements Connection.Listener {
                 hello.slotsVersion() < translator.slotsVersion() ? EARLIER_TABLE : permissions.refusalOfToken();
         hasLaterTable = hello.slotsVersion() > translator.slotsVersion();
         if (refusal != null) {
-            refuse(Wire.CONNECTION, refusal);
+            // This node may not know a new shard's nodes yet, or a token that was issued since the reshard.
+            refuse(Wire.CONNECTION, hasLaterTable ? LATER_TABLE : refusal);
             return;
         }
         connection.trust(isNode ? NODES : IssueToken.hashOf(hello.apiToken()));

@@ -1,5 +1,6 @@
 package org.shortfall.replica.room;
 
+import java.util.function.UnaryOperator;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -41,7 +42,7 @@ record NameLimits(int accounts, int instruments, int books, int sources, BookRes
     }
 
     /** Gives each row whose new names do not fit, with the reason. What another shard has accepted always does. */
-    void findRowsPast(Body body, NameTables known, BiConsumer<Integer, String> found) {
+    void findRowsPast(Body body, NameTables known, UnaryOperator<String> senderOf, BiConsumer<Integer, String> found) {
         for (NameSpace space : NameSpace.ALL) {
             Names table = known.of(space);
             if (limitForTrades(space) - table.size() >= MOST_IN_BATCH) {
@@ -56,7 +57,7 @@ record NameLimits(int accounts, int instruments, int books, int sources, BookRes
                             && added.size() > limit - table.size()
                             && !(space == NameSpace.BOOK
                                     && reserve.admits(
-                                            sourceOf(body, row, known), name, table.size() + added.size() - 1))) {
+                                            sourceOf(body, row, known), senderOf, name, table.size() + added.size() - 1))) {
                         added.remove(name);
                         found.accept(
                                 row,

@@ -1,5 +1,10 @@
 package org.shortfall.replica.room;
 
+import org.shortfall.model.Scope;
+import org.shortfall.model.Role;
+import org.shortfall.model.IssueToken;
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -334,7 +339,7 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(2, 1, 1, 1);
         Function<Body, Map<Integer, String>> past = body -> {
             Map<Integer, String> found = new HashMap<>();
-            limits.findRowsPast(body, known, found::put);
+            limits.findRowsPast(body, known, each -> each, found::put);
             return found;
         };
         assertThat(past.apply(postings("B", ""))).isEmpty();
@@ -358,9 +363,9 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(4, 4, 4, 4);
         Map<Integer, String> found = new HashMap<>();
 
-        limits.findRowsPast(records(Account.complete("B", Method.RULES, BigDecimal.ZERO)), known, found::put);
+        limits.findRowsPast(records(Account.complete("B", Method.RULES, BigDecimal.ZERO)), known, each -> each, found::put);
         assertThat(found).isEmpty();
-        limits.findRowsPast(records(new Fill("venue", 1, "B", "", "ACME", 1, 1, 0)), known, found::put);
+        limits.findRowsPast(records(new Fill("venue", 1, "B", "", "ACME", 1, 1, 0)), known, each -> each, found::put);
         assertThat(found.get(0)).contains("define it first");
     }
 
@@ -371,7 +376,7 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(8, 8, 8, 8);
         BiPredicate<String, String> admits = (source, book) -> {
             Map<Integer, String> found = new HashMap<>();
-            limits.findRowsPast(records(new Fill(source, 1, "A", book, "ACME", 1, 1, 0)), known, found::put);
+            limits.findRowsPast(records(new Fill(source, 1, "A", book, "ACME", 1, 1, 0)), known, each -> each, found::put);
             return found.isEmpty();
         };
 
@@ -391,7 +396,7 @@ class ShardRoomTest {
         Map<Integer, String> found = new HashMap<>();
 
         new NameLimits(4, 4, 4, 4)
-                .findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, found::put);
+                .findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, each -> each, found::put);
 
         assertThat(found).isEmpty();
     }
@@ -409,23 +414,22 @@ class ShardRoomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Books are counted by source, so a sender with many sources can spend the reserve too",
-            withExceptions = AssertionError.class)
     void aSenderWithManySourcesLeavesRoomForAnothersBooks() {
+        IssuedTokens tokens = new IssuedTokens();
+        var _ = tokens.issue(new IssueToken("faulty", IssueToken.hashOf("secret"), Set.of(Role.FILLS), new Scope(List.of("faulty-*"), List.of())));
         NameTables known = new NameTables();
         NameLimits limits = new NameLimits(100, 100, 8, 100);
         Map<Integer, String> found = new HashMap<>();
         for (int i = 0; i < 20; i++) {
             Fill fill = new Fill("faulty-" + i, 1, "A", "junk " + i, "ACME", 1, 1, 0);
-            limits.findRowsPast(records(fill), known, found::put);
+            limits.findRowsPast(records(fill), known, tokens::senderOf, found::put);
             if (found.isEmpty()) {
                 known.books().intern(fill.book());
             }
             found.clear();
         }
 
-        limits.findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, found::put);
+        limits.findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, tokens::senderOf, found::put);
 
         assertThat(found).isEmpty();
     }
