@@ -91,7 +91,8 @@ No expiry is set by default, because a venue's token that ends unnoticed stops i
 
 - Trade dates of over a week ago. A shard keeps the seven newest that anybody has used.
 - The firm's refusals and doubts. It can't redefine what any client holds, and the flag for an action from before a join differed too.
-- The times that were given to undated rows. Another account's fill with the very same time counts as undated too, and is flagged if its price suits the shares from before a split. The test for it is expected to fail.
+- The times that were given to undated rows. Another account's fill with the very same time counts as undated too, and is flagged if its price suits the shares from before a split. `ActionOrderTest` has a test that is expected to fail.
+  Keeping those times by account was rejected: the table holds 65,536, so one file for all accounts would push out its own rows, and lose true flags.
 
 ## A node's own rights
 

@@ -33,7 +33,9 @@ final class Context {
         ClusterConfig cluster = options.folder().config();
         this.options = options;
         timeoutNs = options.timeout().toNanos();
-        dialer = cluster.tls() && options.folder().isAdminToken(options.apiToken()) ? Dialer.ofAdministrator(options.folder(), options.site()) : new Dialer(options.folder(), options.site(), options.node());
+        dialer = cluster.tls() && options.folder().isAdminToken(options.apiToken())
+                ? Dialer.ofAdministrator(options.folder(), options.site())
+                : new Dialer(options.folder(), options.site(), options.node());
         loop = new NetworkLoop("shortfall-client-" + options.site());
         listed = new ListedAnswers(latest, dictionary, loop, timeoutNs);
         emptyToken = Token.empty(cluster.id().toString(), cluster.shardCount());

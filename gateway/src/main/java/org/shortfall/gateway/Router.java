@@ -17,7 +17,6 @@ import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Role;
 import org.shortfall.model.Token;
-import org.shortfall.transport.Sockets;
 
 /**
  * Turns a request's head into a call, or refuses it before any of its body is kept.
@@ -45,13 +44,7 @@ record Router(
                 route.path().equals(OperationsEndpoints.METRICS) || route.path().equals(OperationsEndpoints.STATUS);
         Bearer bearer = needed == null
                 ? null
-                : new Bearer(
-                        bearerToken(head),
-                        needed,
-                        showsOnlyNodes,
-                        hasOneHost,
-                        access,
-                        revocations);
+                : new Bearer(bearerToken(head), needed, showsOnlyNodes, hasOneHost, access, revocations);
         HttpCall call = new HttpCall(
                 route,
                 caller,

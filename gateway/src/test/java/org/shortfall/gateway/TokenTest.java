@@ -1,29 +1,19 @@
 package org.shortfall.gateway;
 
-import org.shortfall.protocol.service.Query;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.SocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -47,6 +37,7 @@ import org.shortfall.model.CloseSource;
 import org.shortfall.model.Grant;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.Role;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Growth;
 
 @Timeout(120)
@@ -148,8 +139,8 @@ class TokenTest {
         List<String> first = List.of("a1", "b1", "c1");
         List<String> second = List.of("a2", "b2", "c2");
         try (HttpCluster own = new HttpCluster(folder.resolve("in turns"), 2, false);
-                ShortfallClient admin = ShortfallClient.open(
-                        ClientOptions.of(own.folder, "a", own.folder.adminToken()).withTimeout(Duration.ofSeconds(3)))) {
+                ShortfallClient admin = ShortfallClient.open(ClientOptions.of(own.folder, "a", own.folder.adminToken())
+                        .withTimeout(Duration.ofSeconds(3)))) {
             String account = own.nameIn(1, "A");
             own.save("/v1/accounts", "[{'account':'" + account + "','cash':'0'}]");
             String secret = issue(own, "stolen", "admin");
@@ -157,13 +148,16 @@ class TokenTest {
             new ApiTokens(admin).revoke("stolen").join();
             second.forEach(own::stopNode);
             first.forEach(own::startNode);
-            String cash = "[{'source':'bank','sequence':1,'account':'%s','amount':'9','time':'%s'}]".formatted(account, Instant.now());
+            String cash = "[{'source':'bank','sequence':1,'account':'%s','amount':'9','time':'%s'}]"
+                    .formatted(account, Instant.now());
             HttpCluster.patiently(() -> own.send(own.request("a1", "/v1/cash", secret)
-                    .POST(HttpRequest.BodyPublishers.ofString(cash.replace('\'', '"'))))).ok();
+                            .POST(HttpRequest.BodyPublishers.ofString(cash.replace('\'', '"')))))
+                    .ok();
 
             second.forEach(own::startNode);
 
-            HttpCluster.await(() -> own.get("a1", "/v1/accounts/" + account).text().contains("revoked-stolen"));
+            HttpCluster.await(
+                    () -> own.get("a1", "/v1/accounts/" + account).text().contains("revoked-stolen"));
         }
     }
 
@@ -224,8 +218,7 @@ class TokenTest {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "A node that has missed the revocation of admin.token shows it status and metrics",
+            value = "A node that has missed the revocation of admin.token shows it status and metrics",
             withExceptions = AssertionError.class)
     void aNodeThatIsAloneRefusesARevokedAdminToken() throws Exception {
         try (HttpCluster own = new HttpCluster(folder.resolve("revoked"), 1, false)) {

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -217,6 +218,18 @@ class ActionOrderTest {
 
         assertThat(doubts(desk, "C")).containsExactly(isSplitLate ? LATE_SPLIT : SUSPECT_FILL);
         assertThat(doubts(desk, "B")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Undated rows are known only by the time that they were given",
+            withExceptions = AssertionError.class)
+    void anotherAccountsUndatedRowDoesNotFlagAFillThatStatesTheSameTime() {
+        desk.send(split(1, 5, 4, 50, 100));
+        desk.rig.apply(new UnknownTime("B", 0, 99 * SECOND));
+        desk.fill("C", "X", 1000, "100", 99);
+
+        assertThat(doubts(desk, "C")).isEmpty();
     }
 
     @Test

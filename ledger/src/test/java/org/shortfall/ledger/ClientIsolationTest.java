@@ -1,26 +1,26 @@
 package org.shortfall.ledger;
 
-import java.util.function.Function;
-import java.util.Objects;
-import org.shortfall.protocol.EntryTime;
-import org.shortfall.model.Outcome;
-import org.shortfall.model.Times;
-import java.util.stream.IntStream;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
 import org.shortfall.model.InputKind;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
+import org.shortfall.model.Times;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.Body;
+import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
@@ -78,23 +78,32 @@ class ClientIsolationTest {
     private static void runWithAndWithoutClient(int seed) {
         Rig whole = new Rig(1, seed);
         Rig without = new Rig(1, seed);
-        Function<TaggedValuation, Object> figures = value -> List.of(value.margin().equity(), value.margin().requirement());
+        Function<TaggedValuation, Object> figures =
+                value -> List.of(value.margin().equity(), value.margin().requirement());
         for (Body body : EveryKindJournal.of(seed, BODIES)) {
             if (body instanceof EntryTime(long timeNs) && timeNs > END_NS) {
                 return;
             }
             Applied one = whole.apply(body);
             Applied other = without.apply(withoutClient(body));
-            // A second entry for a bust or a delivery moves the positions by which the operator's later inputs name theirs.
-            if (one.tag().position() != other.tag().position() || firmIsAnsweredOtherwise(body, one.outcomes(), other.outcomes())) {
+            // A second entry for a bust or a delivery moves the positions by which the operator's later inputs name
+            // theirs.
+            if (one.tag().position() != other.tag().position()
+                    || firmIsAnsweredOtherwise(body, one.outcomes(), other.outcomes())) {
                 return;
             }
-            assertThat(ofOthers(without, figures)).as("seed %d, after %s", seed, body).isEqualTo(ofOthers(whole, figures));
+            assertThat(ofOthers(without, figures))
+                    .as("seed %d, after %s", seed, body)
+                    .isEqualTo(ofOthers(whole, figures));
         }
     }
 
     private static List<Object> ofOthers(Rig rig, Function<TaggedValuation, Object> part) {
-        return Stream.of("B", "C", "LATE").map(rig::read).filter(Objects::nonNull).map(part).toList();
+        return Stream.of("B", "C", "LATE")
+                .map(rig::read)
+                .filter(Objects::nonNull)
+                .map(part)
+                .toList();
     }
 
     /** The firm can't redefine what the client holds, for example. It is told so, and the two runs then have different terms. */
@@ -108,7 +117,13 @@ class ClientIsolationTest {
 
     private static Body withoutClient(Body body) {
         return body instanceof Timed(long timeNs, Records records)
-                ? new Timed(timeNs, new Records(records.requestId(), records.inputs().stream().map(input -> isClients(input) ? FILLER : input).toList()))
+                ? new Timed(
+                        timeNs,
+                        new Records(
+                                records.requestId(),
+                                records.inputs().stream()
+                                        .map(input -> isClients(input) ? FILLER : input)
+                                        .toList()))
                 : body;
     }
 

@@ -1,12 +1,11 @@
 package org.shortfall.node;
 
-import org.shortfall.client.ShardSender;
-import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
+import org.shortfall.client.ShardSender;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.ApiToken;
@@ -50,6 +50,7 @@ final class LagWatch implements AutoCloseable {
 
     /** The shards that have not said, since this node came back, that it has all of their revocations. */
     private final Set<Integer> unconfirmed = ConcurrentHashMap.newKeySet();
+
     private final Semaphore returned = new Semaphore(0);
 
     /** What the other shards last said, by shard. */
@@ -66,7 +67,10 @@ final class LagWatch implements AutoCloseable {
         this.lag = lag;
         shard = node.shard();
         lag.setAwaitsOtherShards(true);
-        others = IntStream.rangeClosed(1, client.cluster().shardCount()).filter(other -> other != node.shard()).boxed().toList();
+        others = IntStream.rangeClosed(1, client.cluster().shardCount())
+                .filter(other -> other != node.shard())
+                .boxed()
+                .toList();
         lateRevocations = new LateRevocations(sender, shard);
         unconfirmed.addAll(others);
         lag.whenBack(() -> {
@@ -115,7 +119,8 @@ final class LagWatch implements AutoCloseable {
     private void askOtherShards() throws InterruptedException {
         returned.drainPermits();
         Runnable asked = lag.beginAsking();
-        CompletableFuture<?>[] replies = others.stream().map(other -> client.query(
+        CompletableFuture<?>[] replies = others.stream()
+                .map(other -> client.query(
                                 other,
                                 new Query.Propagation(takenFrom(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)

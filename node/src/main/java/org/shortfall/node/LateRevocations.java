@@ -47,10 +47,12 @@ final class LateRevocations {
 
     private SourceGap gapFor(String token) {
         String whole = "revoked-" + token;
-        String name = Reason.storable(whole.substring(0, Math.min(whole.length(), Limits.MAX_NAME_LENGTH))).strip();
+        String name = Reason.storable(whole.substring(0, Math.min(whole.length(), Limits.MAX_NAME_LENGTH)))
+                .strip();
         return new SourceGap(
                 name,
                 name,
-                "shard " + shard + " missed the revocation, and admitted the token after it: reconcile the accounts, and dismiss this gap");
+                "shard " + shard
+                        + " missed the revocation, and admitted the token after it: reconcile the accounts, and dismiss this gap");
     }
 }

@@ -46,7 +46,8 @@ final class UnconfirmedTokens {
                 .anyMatch(before -> taken.applyAsLong(before.getKey()) != before.getValue());
         List<String> late = new ArrayList<>();
         for (String hash : revoked) {
-            // A batch counts as taken only after it is applied, so a revocation is this shard's own only at the second look.
+            // A batch counts as taken only after it is applied, so a revocation is this shard's own only at the second
+            // look.
             if (hasNews || !revokedHere.add(hash)) {
                 revokedHere.remove(hash);
                 String name = namesByHash.remove(hash);

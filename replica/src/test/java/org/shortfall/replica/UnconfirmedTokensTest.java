@@ -60,7 +60,9 @@ class UnconfirmedTokensTest {
     }
 
     private void admit(String name, Role role) {
-        tokens.note(name, new Grant(Set.of(role), Grant.Knowledge.CURRENT, new Holder(name, Scope.EVERYTHING, 0, _ -> null)));
+        tokens.note(
+                name,
+                new Grant(Set.of(role), Grant.Knowledge.CURRENT, new Holder(name, Scope.EVERYTHING, 0, _ -> null)));
     }
 
     private List<String> review(Integer... unheard) {

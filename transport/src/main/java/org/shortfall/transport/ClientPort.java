@@ -116,6 +116,12 @@ public final class ClientPort implements AutoCloseable {
             throw new ProtocolException("this is the client port of " + node.name() + ", not its peer port");
         }
         Handshake.greet(channel, hello.reply(0));
-        SocketConnection.open(channel, loop, tls.credentialOf(channel, config.nodes()), tls.isFromHostOf(node, channel), memory, listeners);
+        SocketConnection.open(
+                channel,
+                loop,
+                tls.credentialOf(channel, config.nodes()),
+                tls.isFromHostOf(node, channel),
+                memory,
+                listeners);
     }
 }

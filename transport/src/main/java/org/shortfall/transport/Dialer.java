@@ -1,13 +1,13 @@
 package org.shortfall.transport;
 
-import java.util.stream.Collectors;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
-import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterConfig;
@@ -47,9 +47,14 @@ public final class Dialer {
 
     /** For a client with the admin token. A node whose key is in the folder is shown that key, to prove that the call is from its host. */
     public static Dialer ofAdministrator(ClusterFolder folder, String site) {
-        return new Dialer(folder, site, null, folder.config().nodes().stream()
-                .filter(node -> Files.isReadable(folder.privateKey(node)) && Files.isReadable(folder.certificate(node)))
-                .collect(Collectors.toMap(NodeConfig::name, node -> Tls.forDialingPeer(folder, node))));
+        return new Dialer(
+                folder,
+                site,
+                null,
+                folder.config().nodes().stream()
+                        .filter(node ->
+                                Files.isReadable(folder.privateKey(node)) && Files.isReadable(folder.certificate(node)))
+                        .collect(Collectors.toMap(NodeConfig::name, node -> Tls.forDialingPeer(folder, node))));
     }
 
     /**
@@ -82,8 +87,8 @@ public final class Dialer {
                     channel,
                     _ -> {
                         Frames.trust(channel);
-                        result.complete(
-                                SocketConnection.open(channel, loop, Connection.Credential.NONE, false, null, listeners));
+                        result.complete(SocketConnection.open(
+                                channel, loop, Connection.Credential.NONE, false, null, listeners));
                     },
                     failed);
             Handshake.greet(

@@ -39,7 +39,12 @@ final class SocketConnection implements Connection {
     private final Credential credential;
     private final boolean isFromThisHost;
 
-    private SocketConnection(Channel channel, NetworkLoop loop, Credential credential, boolean isFromThisHost, @Nullable CallerMemory memory) {
+    private SocketConnection(
+            Channel channel,
+            NetworkLoop loop,
+            Credential credential,
+            boolean isFromThisHost,
+            @Nullable CallerMemory memory) {
         this.isFromThisHost = isFromThisHost;
         this.credential = credential;
         this.channel = channel;

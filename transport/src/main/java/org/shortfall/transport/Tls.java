@@ -1,6 +1,5 @@
 package org.shortfall.transport;
 
-import org.shortfall.cluster.NodeConfig;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -32,6 +31,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
+import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 

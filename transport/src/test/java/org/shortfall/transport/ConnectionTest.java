@@ -1,15 +1,14 @@
 package org.shortfall.transport;
 
-import org.shortfall.cluster.VoterConfig;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataOutputStream;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
+import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
@@ -181,7 +181,8 @@ class ConnectionTest {
     @Test
     void aWitnessesCertificateIsNoCredentialAtTheClientPort() throws Exception {
         ClusterFolder folder = Provisioner.create(
-                temp.resolve("nine"), Topologies.withLocalWitnesses(Topologies.local(1, Topologies.freeBasePort(), true)));
+                temp.resolve("nine"),
+                Topologies.withLocalWitnesses(Topologies.local(1, Topologies.freeBasePort(), true)));
         NodeConfig a1 = folder.config().node("a1");
         NodeConfig b1 = folder.config().node("b1");
         VoterConfig witness = folder.config().witnesses().getFirst();

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.identity;
 
-import org.agrona.collections.Hashing;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.Original;
 

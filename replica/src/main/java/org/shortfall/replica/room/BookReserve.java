@@ -1,10 +1,10 @@
 package org.shortfall.replica.room;
 
-import java.util.function.UnaryOperator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Room for a quarter more book names once a shard has reached its limit. Each source gets only a thousandth of it, and all

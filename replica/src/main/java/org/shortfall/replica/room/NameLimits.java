@@ -1,10 +1,10 @@
 package org.shortfall.replica.room;
 
-import java.util.function.UnaryOperator;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
@@ -57,7 +57,10 @@ record NameLimits(int accounts, int instruments, int books, int sources, BookRes
                             && added.size() > limit - table.size()
                             && !(space == NameSpace.BOOK
                                     && reserve.admits(
-                                            sourceOf(body, row, known), senderOf, name, table.size() + added.size() - 1))) {
+                                            sourceOf(body, row, known),
+                                            senderOf,
+                                            name,
+                                            table.size() + added.size() - 1))) {
                         added.remove(name);
                         found.accept(
                                 row,

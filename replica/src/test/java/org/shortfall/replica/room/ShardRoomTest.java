@@ -1,10 +1,5 @@
 package org.shortfall.replica.room;
 
-import org.shortfall.model.Scope;
-import org.shortfall.model.Role;
-import org.shortfall.model.IssueToken;
-import org.shortfall.ledger.backoffice.firm.IssuedTokens;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -16,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -27,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
@@ -38,8 +35,11 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
@@ -363,7 +363,8 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(4, 4, 4, 4);
         Map<Integer, String> found = new HashMap<>();
 
-        limits.findRowsPast(records(Account.complete("B", Method.RULES, BigDecimal.ZERO)), known, each -> each, found::put);
+        limits.findRowsPast(
+                records(Account.complete("B", Method.RULES, BigDecimal.ZERO)), known, each -> each, found::put);
         assertThat(found).isEmpty();
         limits.findRowsPast(records(new Fill("venue", 1, "B", "", "ACME", 1, 1, 0)), known, each -> each, found::put);
         assertThat(found.get(0)).contains("define it first");
@@ -376,7 +377,8 @@ class ShardRoomTest {
         NameLimits limits = new NameLimits(8, 8, 8, 8);
         BiPredicate<String, String> admits = (source, book) -> {
             Map<Integer, String> found = new HashMap<>();
-            limits.findRowsPast(records(new Fill(source, 1, "A", book, "ACME", 1, 1, 0)), known, each -> each, found::put);
+            limits.findRowsPast(
+                    records(new Fill(source, 1, "A", book, "ACME", 1, 1, 0)), known, each -> each, found::put);
             return found.isEmpty();
         };
 
@@ -396,7 +398,8 @@ class ShardRoomTest {
         Map<Integer, String> found = new HashMap<>();
 
         new NameLimits(4, 4, 4, 4)
-                .findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, each -> each, found::put);
+                .findRowsPast(
+                        records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, each -> each, found::put);
 
         assertThat(found).isEmpty();
     }
@@ -416,7 +419,8 @@ class ShardRoomTest {
     @Test
     void aSenderWithManySourcesLeavesRoomForAnothersBooks() {
         IssuedTokens tokens = new IssuedTokens();
-        var _ = tokens.issue(new IssueToken("faulty", IssueToken.hashOf("secret"), Set.of(Role.FILLS), new Scope(List.of("faulty-*"), List.of())));
+        var _ = tokens.issue(new IssueToken(
+                "faulty", IssueToken.hashOf("secret"), Set.of(Role.FILLS), new Scope(List.of("faulty-*"), List.of())));
         NameTables known = new NameTables();
         NameLimits limits = new NameLimits(100, 100, 8, 100);
         Map<Integer, String> found = new HashMap<>();
@@ -429,7 +433,8 @@ class ShardRoomTest {
             found.clear();
         }
 
-        limits.findRowsPast(records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, tokens::senderOf, found::put);
+        limits.findRowsPast(
+                records(new Fill("venue", 1, "A", "swaps", "ACME", 1, 1, 0)), known, tokens::senderOf, found::put);
 
         assertThat(found).isEmpty();
     }
