@@ -34,6 +34,10 @@ class OrderTest(unittest.TestCase):
                 self.end_headers()
                 self.wfile.write(body)
 
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.do_GET()
+
         server = ThreadingHTTPServer(("127.0.0.1", 0), Node)
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
@@ -53,6 +57,9 @@ class OrderTest(unittest.TestCase):
             **{"incomplete": False, "overridden": False, "account": "A", "time": "2027-01-05T00:00:00+00:00"},
             **{"shard": 1, "position": self.position, "epoch": port, "token": f"t1-c-{self.position}"},
         }
+        if "what-if" in path:
+            actual = {**answer, "stale": True}
+            return json.dumps({**answer, "actual": actual, "supposed": answer, "without_proposal": answer})
         return json.dumps({**answer, "accounts": [answer], "total": 1})
 
     def read(self) -> Answer:
@@ -87,12 +94,17 @@ class OrderTest(unittest.TestCase):
 
         self.assertEqual((late.position, late.stale), (self.position, False))
 
-    @unittest.expectedFailure
     def test_nor_does_a_list(self) -> None:
-        self.before_reply.append(self.overtake_with_a_stale_answer)
+        def overtake() -> None:
+            self.position += 1
+            self.client.what_if("A")
+
+        self.before_reply.append(overtake)
 
         with patch("shortfall.answers.FRESH_MS", 600_000), patch("shortfall.client.SILENCE_S", 600):
-            self.assertFalse(self.client.shortfalls().accounts[0].stale)
+            late = self.client.shortfalls().accounts[0]
+
+        self.assertEqual((late.position, late.stale), (2, False))
 
     def test_a_stream_never_takes_the_token_back(self) -> None:
         with self.client.stream() as stream:

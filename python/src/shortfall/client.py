@@ -80,7 +80,7 @@ class Client:
                 aged_at = time.monotonic()
                 own = answer_of(reply.data, reply.delay_s())
                 latest = self._latest.in_order((own,), aged_at)[0]
-                # A what-if that overtook this call may be stale only for what it proposed, so the node is asked again.
+                # Before version 7 a what-if that overtook this call may be stale only for its proposal, so ask again.
                 if own.stale or not latest.stale or aged_at > deadline:
                     return latest
 
@@ -98,7 +98,8 @@ class Client:
         aged_at = time.monotonic()
         forecast = forecast_of(reply.data, reply.delay_s())
         # The supposed figures were worked out from this very answer, so it is noted but never replaced.
-        self._latest.in_order((forecast.actual,), aged_at)
+        as_read = reply.data.get("without_proposal") or reply.data["actual"]
+        self._latest.in_order((answer_of(as_read, reply.delay_s()),), aged_at)
         return forecast
 
     def get(self, path: str, **parameters: object) -> Json:

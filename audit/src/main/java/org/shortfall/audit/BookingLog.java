@@ -44,6 +44,7 @@ final class BookingLog {
     private final Map<Integer, Proceeds> proceedsById = new HashMap<>();
     private final Map<String, Proceeds> proceedsOfForgotten = new HashMap<>();
     private final Map<Integer, String> firstForgottenAs = new HashMap<>();
+    private final Map<Integer, BigDecimal> currenciesBought = new HashMap<>();
     private long total;
 
     BookingLog(ShardState state, int limit, Map<Integer, BigDecimal> cash) {
@@ -99,7 +100,9 @@ final class BookingLog {
                 cashListed.put(currency, balance);
                 String name = instrument == Names.UNKNOWN ? null : name(instrument);
                 unlisted.merge(new Cause(state.tag(), type, name, currency), amount, BigDecimal::add);
-                if (isOfFills) {
+                if (isOfFills && type == Activity.Type.CASH) {
+                    currenciesBought.merge(currency, amount, BigDecimal::add);
+                } else if (isOfFills) {
                     proceedsById.merge(instrument, new Proceeds(currency, amount), BookingLog::sum);
                 }
             }
@@ -156,6 +159,11 @@ final class BookingLog {
         Map<String, Proceeds> byName = new HashMap<>(proceedsOfForgotten);
         proceedsById.forEach((id, proceeds) -> byName.merge(nameOfSurvivor(id), proceeds, BookingLog::sum));
         return byName;
+    }
+
+    /** The cash that fills in each currency have brought. */
+    Map<Integer, BigDecimal> currenciesBought() {
+        return currenciesBought;
     }
 
     private String nameOfSurvivor(int instrument) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Market;
@@ -76,13 +77,19 @@ final class Movers {
         return Stream.concat(ofPositions, foreign().map(Breakdown.Currency::currency));
     }
 
+    /** Unknown for a group's name. Call it at this one's own position. */
+    int instrumentNamed(String name) {
+        return parts.containsKey(name) ? instruments.getOrDefault(name, Names.UNKNOWN) : names.id(name);
+    }
+
     Margin margin() {
         return breakdown.valuation().margin();
     }
 
-    /** Call it once. What is traded counts at the later exchange rate, and a currency's part is its move on the earlier cash. */
+    /** Call it once. What is traded counts at the later exchange rate, and a currency's part also has its move on the earlier cash. */
     List<Movement.Mover> since(Movers earlier, BookingLog bookings) {
         bookings.proceeds().forEach((name, sum) -> gain(name, usd(sum.amount(), sum.currency())));
+        bookings.currenciesBought().forEach((currency, units) -> gain(names.name(currency), usd(units, currency)));
         earlier.foreign()
                 .forEach(each -> gain(
                         names.name(each.currency()),

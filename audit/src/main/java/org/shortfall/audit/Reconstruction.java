@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.ledger.effects.AccountEffect;
@@ -57,7 +59,7 @@ final class Reconstruction implements Effects {
     private Book store = new Book();
     private final BitSet kept = new BitSet();
     private Settlements expiries = new Settlements();
-    private @Nullable Book untraded;
+    private @Nullable Untraded untraded;
     private int namesSeen;
     private boolean isRestoringWaypoint;
     private @Nullable BookTape tape;
@@ -136,12 +138,11 @@ final class Reconstruction implements Effects {
     Supplier<Holdings> followUntraded(String account) {
         closeExpired();
         int id = state.names().accounts().id(account);
-        Book copy = new Book();
-        copy.read(id, ByteBuffer.wrap(store.write(id)));
+        Untraded copy = new Untraded(id, store, state.sections.recentFills);
         untraded = copy;
         return () -> {
             closeExpired();
-            return copy.holdings(id);
+            return copy.holdings();
         };
     }
 
@@ -364,7 +365,7 @@ final class Reconstruction implements Effects {
     private void apply(BookEffect change, Activity.Type type, int instrument) {
         toStore(change::applyTo);
         if (untraded != null) {
-            change.applyTo(untraded);
+            untraded.apply(change);
         }
         explain(type, instrument, type == Activity.Type.EXPIRY);
     }
@@ -388,10 +389,19 @@ final class Reconstruction implements Effects {
                 case AccountEffect.DividendOnTrade due ->
                     explain(DIVIDEND, due.payment().instrument(), false);
                 case AccountEffect.Cash _ -> explain(DIVIDEND, lastTraded, false);
-                case AccountEffect.LotToCash bought -> explain(Activity.Type.CASH, bought.currency(), false);
+                case AccountEffect.LotToCash bought -> explain(Activity.Type.CASH, bought.currency(), true);
                 case AccountEffect.PlacedOpening _ -> explain(Activity.Type.OPENING, Names.UNKNOWN, false);
                 default -> explain(CORPORATE_ACTION, Names.UNKNOWN, false);
             }
+        }
+    }
+
+    @Override
+    public void toFills(List<RecentFills.Trade> fills, Function<RecentFills.Trade, AccountEffect> change) {
+        if (untraded == null) {
+            Effects.super.toFills(fills, change);
+        } else {
+            untraded.correct(fills, fill -> toAccount(fill.account(), change.apply(fill)));
         }
     }
 

@@ -2,12 +2,15 @@ package org.shortfall.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.currency;
 import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,7 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
@@ -178,6 +182,78 @@ class ActionsAuditTest {
                 .filteredOn(mover -> mover.equity().signum() != 0)
                 .map(mover -> mover.instrument() + " " + mover.equity())
                 .containsExactly("ACME  270319C00025000 300.00");
+    }
+
+    @Test
+    void aLateActionIsNoTradeUnlessTheSpanHasTheFillThatItCorrects(@TempDir Path late) {
+        Audit files = auditOf(
+                late,
+                stock("ACME", 100),
+                stock("BOLT", 100),
+                account("A", 0),
+                account("B", 0),
+                new Tick("ACME", 100 * ONE, 70),
+                new Tick("BOLT", 50 * ONE, 70),
+                new Fill("venue", 1, "A", "", "ACME", 1000, 100 * ONE, 60),
+                new Fill("venue", 2, "A", "", "BOLT", 1000, 50 * ONE, 60),
+                new Fill("venue", 3, "A", "", "ACME", 1000, 100 * ONE, 60),
+                new Fill("venue", 4, "A", "", "BOLT", 1000, 49 * ONE, 60),
+                new Fill("venue", 5, "B", "", "ACME", 1000, 100 * ONE, 60),
+                new Dividend("dividends", 1, "ACME", 2 * ONE, 50),
+                Split.inEffect("actions", 1, "BOLT", 2, 1, 50));
+
+        assertThat(equityByCause(files.why("A", 12, 13))).as("the dividend").containsOnly(0);
+        assertThat(equityByCause(files.why("A", 13, 14))).as("the split").containsOnly(0);
+        assertThat(equityByCause(files.why("A", 9, 14))).containsExactly(0, 0, 0, 1000);
+    }
+
+    @Test
+    void aCurrencyThatIsBoughtCountsAgainstItsCost(@TempDir Path folder) {
+        Audit files = auditOf(
+                folder,
+                currency("EUR", 2),
+                stock("ACME", 100),
+                account("A", 0),
+                account("B", 0),
+                new Fill("venue", 1, "A", "", "EUR", 1000, 19 * ONE / 10, 60));
+
+        Movement moved = files.why("A", 5, 6);
+
+        assertThat(moved.instruments())
+                .map(mover -> mover.instrument() + " " + mover.equity())
+                .containsExactly("EUR 100.00");
+        assertThat(moved.other().equity()).isZero();
+    }
+
+    /** A forked shard gets the first half from its parent. */
+    @Test
+    void aSpanHasTheSameMoversWhereverItIsCutInTwo(@TempDir Path folder) {
+        List<Input> inputs = new ArrayList<>(List.of(account("A", 0)));
+        for (int i = 0; i < 120; i++) {
+            inputs.add(stock("S" + i, 100));
+            inputs.add(new OpeningPosition("A", "", "S" + i, 1000 - i));
+        }
+        int from = inputs.size() + 1;
+        IntStream.range(0, 120).forEach(i -> inputs.add(new Tick("S" + i, 110 * ONE, 40)));
+        int firstCut = inputs.size();
+        inputs.addAll(List.of(
+                new Fill("venue", 1, "A", "", "S2", -998, 111 * ONE, 45),
+                Split.inEffect("actions", 1, "S0", 2, 1, 50),
+                new SymbolChange("S1", "ASH"),
+                new SymbolChange("S2", "YEW"),
+                new Tick("ASH", 115 * ONE, 60),
+                new Tick("S119", 115 * ONE, 60)));
+        int to = inputs.size() + 1;
+        Audit files = auditOf(folder, inputs.toArray(Input[]::new));
+        Movement whole = files.why("A", from, to);
+
+        assertThat(whole.instruments()).map(Movement.Mover::instrument).contains("S0", "ASH", "YEW", "S119");
+        for (int cut = firstCut; cut < to; cut++) {
+            assertThat(files.whyUncut("A", cut, to, files.whyUncut("A", from, cut, null))
+                            .withLargestMovers())
+                    .as("cut at " + cut)
+                    .isEqualTo(whole);
+        }
     }
 
     /** An epoch follows the first four, so that the shard's time has passed every action's. */

@@ -35,7 +35,7 @@ final class ActionsCommand extends Subcommand {
             TextTable table = new TextTable().add("SHARD", "ACTION", "INSTRUMENT", "DETAILS");
             seen.value().forEach(list -> addRows(list, table));
             table.print(out());
-            ReadOptions.printIfBehind(seen, out());
+            ReadOptions.printIfStale(seen, out());
         }
     }
 

@@ -51,6 +51,6 @@ final class ActivityCommand extends Subcommand {
         out().println((activity.items().size() < activity.total() ? "The latest " : "")
                 + activity.items().size() + " of " + activity.total() + ". "
                 + AnswerText.span(activity.from(), activity.to()));
-        ReadOptions.printIfBehind(seen, out());
+        ReadOptions.printIfStale(seen, out());
     }
 }

@@ -58,7 +58,10 @@ final class ExportCommand extends Subcommand {
                 .forEach(shard ->
                         shard.accounts().forEach(account -> account.requireNoStatementAfter(query.cutOffNs())));
         // The table must stay one that reconcile reads.
-        ReadOptions.printIfBehind(seen, err());
+        ReadOptions.printIfStale(seen, err());
+        StatementViews.doubts(seen.value())
+                .forEach((account, reasons) -> reasons.forEach(reason -> err().println(TextTable.printable(
+                        "INCOMPLETE: account " + account + ": " + reason.message() + "."))));
         try (TableWriter table = new TableWriter(out(), columns)) {
             StatementViews.accounts(seen.value()).flatMap(rows).forEachOrdered(table::write);
         }

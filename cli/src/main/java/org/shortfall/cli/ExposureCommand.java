@@ -56,6 +56,14 @@ final class ExposureCommand extends Subcommand {
                             "",
                             ""));
         }
+        exposure.summary()
+                .doubtful()
+                .forEach(answer -> table.add(
+                        answer.account(),
+                        "in doubt",
+                        "",
+                        answer.margin().excess(),
+                        AnswerText.warningsAndCauses(answer)));
         addSum(table, "All long", exposure.longs());
         addSum(table, "All short", exposure.shorts());
         addSum(table, "Net", exposure.net());

@@ -71,8 +71,8 @@ final class ReadOptions {
     }
 
     /** Says why a reply that holds no answers is stale, if it is. */
-    static void printIfBehind(Seen<?> seen, PrintWriter out) {
-        seen.behind().values().forEach(reason -> out.println("STALE: " + reason.message() + "."));
+    static void printIfStale(Seen<?> seen, PrintWriter out) {
+        seen.staleReasons().forEach(reason -> out.println("STALE: " + reason.message() + "."));
     }
 
     private <R> String textOf(Seen<R> seen, Consumer<Seen<R>> print) {

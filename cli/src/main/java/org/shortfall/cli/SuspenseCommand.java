@@ -31,6 +31,6 @@ final class SuspenseCommand extends Subcommand {
             }
         }
         table.print(out());
-        ReadOptions.printIfBehind(seen, out());
+        ReadOptions.printIfStale(seen, out());
     }
 }

@@ -57,7 +57,7 @@ final class WhyCommand extends Subcommand {
                     + " at the start or the end, so the move is not all the market's.");
         }
         AnswerText.printReasons(movement.after().reasons(), out());
-        ReadOptions.printIfBehind(seen, out());
+        ReadOptions.printIfStale(seen, out());
     }
 
     private void printMovers(List<Movement.Mover> movers) {

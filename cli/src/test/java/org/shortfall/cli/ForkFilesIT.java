@@ -97,6 +97,32 @@ class ForkFilesIT {
     }
 
     @Test
+    void aMovedAccountsPastIsUnavailableWhileItsParentIsDown() throws Exception {
+        long position = cluster.json("get", "A0").get("position").asLong();
+        reshardWhileStopped();
+        PARENT.forEach(this::start);
+        CHILD.forEach(this::start);
+        awaitReady(PARENT);
+        awaitReady(CHILD);
+        ClusterFolder folder = ClusterFolder.open(cluster.path);
+        String moved = IntStream.range(0, ACCOUNTS)
+                .mapToObj(i -> "A" + i)
+                .filter(account -> folder.config().shardOf(account) == 2)
+                .findFirst()
+                .orElseThrow();
+        assertThat(cluster.json("get", moved, "--at", position).get("equity").asText())
+                .isEqualTo("100.00");
+        // The command suggests that option only for a failure that may pass.
+        assertThat(cluster.run("get", moved, "--at", 0).toString())
+                .contains("there is no account")
+                .doesNotContain("--stale-ok");
+
+        PARENT.forEach(this::stop);
+
+        assertThat(cluster.run("get", moved, "--at", position).toString()).contains("--stale-ok");
+    }
+
+    @Test
     void aNewShardWhoseDisksAreAllLostBeginsFromItsParentAndNeverEmpty() throws Exception {
         reshardWhileStopped();
         for (String node : CHILD) {

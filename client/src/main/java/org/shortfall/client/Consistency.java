@@ -60,10 +60,8 @@ public final class Consistency {
     }
 
     Gate gate(Token floor, int shard) {
-        if (floor.isUnconfirmed(shard)) {
-            return Gate.CONFIRMED;
-        } else if (floor.position(shard) > 0) {
-            return Gate.after(floor.position(shard));
+        if (floor.position(shard) > 0) {
+            return floor.isUnconfirmed(shard) ? Gate.CONFIRMED : Gate.after(floor.position(shard));
         }
         return staleOk ? Gate.STALE_OK : Gate.CONFIRMED;
     }

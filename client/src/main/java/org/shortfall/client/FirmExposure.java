@@ -6,7 +6,7 @@ import org.shortfall.protocol.service.HolderList;
 /**
  * Who holds an instrument, or options on it, in every shard.
  *
- * @param summary no accounts, but the count of holders, each shard's tag, and their age and reasons
+ * @param summary no accounts, but the count of holders, each shard's tag, their age and reasons, and the accounts whose doubts may hide a holding
  * @param longs of the instrument itself, over all holders
  */
 public record FirmExposure(
@@ -18,7 +18,7 @@ public record FirmExposure(
                         .sorted(HolderList.LARGEST_FIRST)
                         .limit(limit)
                         .toList(),
-                ShortfallPage.joining(shards.stream().map(HolderList::summary).toList()),
+                ShortfallPage.merge(shards.stream().map(HolderList::summary).toList(), 0, Math.max(0, limit)),
                 shards.stream().map(HolderList::longs).reduce(HolderList.Sum.NONE, HolderList.Sum::plus),
                 shards.stream().map(HolderList::shorts).reduce(HolderList.Sum.NONE, HolderList.Sum::plus));
     }

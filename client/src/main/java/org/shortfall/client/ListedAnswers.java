@@ -62,7 +62,7 @@ final class ListedAnswers {
         return switch (result) {
             case Listing list -> Stream.concat(list.answers().stream(), list.doubtful().stream());
             case AccountDetail detail -> Stream.of(detail.answer());
-            case Forecast forecast -> Stream.of(forecast.actual());
+            case Forecast forecast -> Stream.of(forecast.asRead());
             case Stress stress ->
                 Stream.concat(stress.worst().stream().map(Forecast::actual), answersIn(stress.summary()));
             case HolderList holders ->

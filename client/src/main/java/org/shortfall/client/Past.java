@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Moment;
 import org.shortfall.model.Movement;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.AccountAt;
@@ -33,11 +35,14 @@ public final class Past {
 
     public CompletableFuture<Seen<Answer>> read(String account, Moment at) {
         return askAt(shardOf(account), at, position -> new Query.AsOf(List.of(new AccountAt(account, position))))
-                .thenApply(seen -> seen.map(listing -> listing.answers().getFirst()));
+                .thenApply(
+                        seen -> seen.map(listing -> listing.answers().getFirst().staleFor(seen.staleReasons())));
     }
 
     public CompletableFuture<Seen<Forecast>> whatIf(String account, Moment at, Supposition supposition) {
-        return askAt(shardOf(account), at, position -> new Query.WhatIf(account, position, supposition));
+        return askAt(shardOf(account), at, position -> new Query.WhatIf(account, position, supposition))
+                .thenApply(seen -> seen.map(forecast ->
+                        new Forecast(forecast.actual().staleFor(seen.staleReasons()), forecast.supposed())));
     }
 
     public CompletableFuture<Seen<Movement>> why(String account, Moment from, Moment to) {
@@ -56,7 +61,8 @@ public final class Past {
         }
         return FirmQuery.ask(
                 client.cluster(),
-                shard -> askAt(shard, at, Query.ExportAt::new).thenApply(seen -> seen.map(all -> ownedBy(shard, all))),
+                shard -> askAt(shard, at, Query.ExportAt::new)
+                        .thenApply(seen -> seen.map(all -> ownedBy(shard, all, seen.staleReasons()))),
                 null);
     }
 
@@ -64,11 +70,17 @@ public final class Past {
      * Keeps only the accounts that the shard owns now. Before a fork, a parent and its child had the same accounts,
      * which would otherwise be listed twice.
      */
-    private Listing ownedBy(int shard, Listing all) {
+    private Listing ownedBy(int shard, Listing all, List<Reason> ofNode) {
         List<Answer> own = all.answers().stream()
                 .filter(answer -> shardOf(answer.account()) == shard)
+                .map(answer -> answer.staleFor(ofNode))
                 .toList();
-        return Listing.of(all.tag(), own, own.size(), all.priceAgeMs(), all.reasons());
+        return Listing.of(
+                all.tag(),
+                own,
+                own.size(),
+                all.priceAgeMs(),
+                Reason.summary(Stream.concat(all.reasons().stream(), ofNode.stream())));
     }
 
     private <R> CompletableFuture<Seen<R>> askBetween(

@@ -7,7 +7,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.shortfall.model.Activity;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Movement;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Token;
@@ -52,6 +55,14 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
     /** Whether a shard is missing from the value, is being recovered, is full, or spoke through a node that is out of touch. The value is then stale. */
     public boolean isBehind() {
         return !behind.isEmpty();
+    }
+
+    /** Why the reply is stale, whatever the answers in it say. An explanation is replayed, and holds no answer to say so. */
+    public List<Reason> staleReasons() {
+        Stream<Reason> ofValue = value instanceof Movement || value instanceof Activity
+                ? Stream.of(Reason.of(Reason.Cause.PAST))
+                : Stream.empty();
+        return Stream.concat(ofValue, behind.values().stream()).toList();
     }
 
     public <U> Seen<U> map(Function<T, U> change) {

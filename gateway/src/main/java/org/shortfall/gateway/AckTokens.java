@@ -23,6 +23,8 @@ final class AckTokens {
     /** An input must not wait long for a shard that it does not go to. */
     private static final long PATIENCE_MS = 250;
 
+    private static final CompletableFuture<Long> NOT_ASKED = CompletableFuture.completedFuture(0L);
+
     private final ShortfallClient client;
     private final List<Shard> shards;
 
@@ -34,8 +36,8 @@ final class AckTokens {
     }
 
     /**
-     * Call it as the inputs are sent. What it returns takes a token that covers their acknowledgements. A shard that does not
-     * say in time keeps the position of the {@code after}, marked so that the next read checks with its leader.
+     * Call it as the inputs are sent. What it returns takes a token that covers their acknowledgements. A shard that is not asked, or
+     * does not say in time, keeps the position of the {@code after}, marked so that the next read checks with its leader.
      */
     Function<Token, CompletableFuture<Token>> covering(Token after) {
         if (shards.size() == 1) {
@@ -47,11 +49,13 @@ final class AckTokens {
                 .forEach(shard -> asked.put(shard.number, shard.position()));
         return acked -> {
             CompletableFuture<Token> token = CompletableFuture.completedFuture(after.merge(acked));
-            for (Map.Entry<Integer, CompletableFuture<Long>> each : asked.entrySet()) {
-                int shard = each.getKey();
+            for (Shard each : shards) {
+                int shard = each.number;
                 if (acked.position(shard) == 0) {
                     token = token.thenCombine(
-                            each.getValue().copy().completeOnTimeout(0L, PATIENCE_MS, TimeUnit.MILLISECONDS),
+                            asked.getOrDefault(shard, NOT_ASKED)
+                                    .copy()
+                                    .completeOnTimeout(0L, PATIENCE_MS, TimeUnit.MILLISECONDS),
                             (so, position) -> position == 0
                                     ? so.unconfirmed(shard)
                                     : so.confirmed(shard).including(shard, position));

@@ -22,7 +22,7 @@ public final class FirmViews {
     }
 
     public static JsonObject exposure(String instrument, FirmExposure exposure) {
-        JsonObject fields = Json.object("instrument", instrument).withAll(JsonViews.list(exposure.summary()));
+        JsonObject fields = Json.object("instrument", instrument).withAll(JsonViews.shortfalls(exposure.summary()));
         fields.put("accounts", rows(exposure.largest(), (holder, field) -> {
             JsonViews.answer(holder.answer(), field);
             field.add("quantity", holder.quantity());

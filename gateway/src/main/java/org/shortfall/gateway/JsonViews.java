@@ -82,25 +82,26 @@ public final class JsonViews {
     }
 
     /**
-     * A view with what every reply to a read has. One that holds answers has its own tags and marks, to which this only
-     * adds that a shard is behind.
+     * A view with what every reply to a read has. One that holds answers has its own tags and marks, to which this
+     * adds the envelope's reasons that they lack.
      */
     public static <T> JsonObject enveloped(Seen<T> seen, Function<T, JsonObject> view) {
         JsonObject fields = view.apply(seen.value());
         if (Collections.disjoint(fields.keySet(), OF_ONE_SHARD)) {
             fields.putIfAbsent("tags", seen.tags());
         }
-        if (!Objects.equals(fields.get("stale"), true)) {
-            List<?> own = (List<?>) fields.getOrDefault("reasons", List.of());
-            fields.with("stale", seen.isBehind())
-                    .with(
-                            "reasons",
-                            Stream.concat(
-                                            own.stream(),
-                                            seen.behind().values().stream().map(JsonViews::reason))
-                                    .toList());
-        }
-        return fields.with("partial_shards", seen.isBehind() ? seen.behind().keySet() : null)
+        List<?> own = (List<?>) fields.getOrDefault("reasons", List.of());
+        List<?> given =
+                own.stream().map(reason -> ((JsonObject) reason).get("reason")).toList();
+        Stream<JsonObject> added = seen.staleReasons().stream()
+                .filter(reason -> !given.contains(reason.cause().label()))
+                .map(JsonViews::reason);
+        return fields.with(
+                        "stale",
+                        Objects.equals(fields.get("stale"), true)
+                                || !seen.staleReasons().isEmpty())
+                .with("reasons", Stream.concat(own.stream(), added).toList())
+                .with("partial_shards", seen.isBehind() ? seen.behind().keySet() : null)
                 .with("token", seen.token());
     }
 

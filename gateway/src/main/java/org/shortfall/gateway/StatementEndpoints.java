@@ -73,7 +73,8 @@ record StatementEndpoints(
                             Object objects = Json.array(() -> StatementViews.accounts(seen.value())
                                     .flatMap(rows)
                                     .map(cells -> object(fields, cells)));
-                            Object export = JsonViews.enveloped(seen, _ -> Json.object(name, objects));
+                            Object export = JsonViews.enveloped(
+                                    seen, shards -> Json.object(name, objects).withAll(StatementViews.flags(shards)));
                             long packedBytes = seen.value().stream()
                                     .flatMap(shard -> shard.accounts().stream())
                                     .mapToLong(account -> account.bytes().length)

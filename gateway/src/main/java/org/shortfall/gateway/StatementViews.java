@@ -4,10 +4,13 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Break;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Reason;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.Inventory;
 
@@ -28,6 +31,30 @@ public final class StatementViews {
                 .flatMap(shard -> shard.accounts().stream().map(account -> new Found(shard, account)))
                 .sorted(Comparator.comparing(found -> found.account.account()))
                 .map(found -> found.shard.open(found.account));
+    }
+
+    /** The reasons of each incomplete account. */
+    public static SortedMap<String, List<Reason>> doubts(List<Inventory> shards) {
+        SortedMap<String, List<Reason>> doubts = new TreeMap<>();
+        shards.stream()
+                .flatMap(shard -> shard.accounts().stream())
+                .filter(account -> !account.reasons().isEmpty())
+                .forEach(account -> doubts.put(account.account(), account.reasons()));
+        return doubts;
+    }
+
+    static JsonObject flags(List<Inventory> shards) {
+        SortedMap<String, List<Reason>> doubts = doubts(shards);
+        return Json.object("incomplete", !doubts.isEmpty())
+                .with(
+                        "incomplete_accounts",
+                        Json.array(() -> doubts.entrySet().stream()
+                                .map(each -> Json.object("account", each.getKey())
+                                        .with("reasons", JsonViews.reasons(each.getValue())))))
+                .with(
+                        "reasons",
+                        JsonViews.reasons(
+                                Reason.summary(doubts.values().stream().flatMap(List::stream))));
     }
 
     public static Stream<List<@Nullable Object>> positions(AccountStatement account) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,6 +84,14 @@ class EnvelopeTest {
                                 .isTrue();
                     }
                 }
+                for (String at : List.of("now", Long.toString(saved))) {
+                    assertThat(cluster.read("/v1/export?at=" + at + "&" + query)
+                                    .at("/accounts/0/reasons")
+                                    .findValuesAsText("reason"))
+                            .contains("past", "out_of_touch");
+                }
+                cluster.get("a1", "/v1/accounts/A?at=" + Instant.now() + "&" + query)
+                        .isError(503, "leader");
                 cluster.get("a1", "/v1/accounts/NEW?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/accounts/NEW/detail?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/instruments/NEW/exposure?" + query).isError(503, "out of touch");
@@ -141,6 +150,14 @@ class EnvelopeTest {
             assertThat(cluster.get("a1", "/v1/accounts/" + small + both).status())
                     .isEqualTo(503);
             cluster.read("/v1/accounts/" + big + both);
+            Token alone = Token.parse(cluster.save("/v1/fills", fills(big, "OAK", 1, "100", 1))
+                    .get("token")
+                    .asText());
+            assertThat(alone.merge(Token.parse(old)).isUnconfirmed(2)).isTrue();
+            assertThat(cluster.read("/v1/accounts/" + small + "?stale=ok&after=" + alone)
+                            .get("stale")
+                            .asBoolean())
+                    .isTrue();
 
             cluster.stopNode("a2");
             for (String list : List.of("actions", "suspense", "doubts", "shortfalls", "accounts")) {

@@ -45,6 +45,8 @@ public final class AccountCopies {
                         book.valueEveryone((account, value) -> {
                             if (chosen.test(account)) {
                                 listener.valued(account, value);
+                            } else if (!value.margin().reasons().isEmpty()) {
+                                listener.flagged(account, value);
                             }
                         }),
                         arrive);
@@ -57,6 +59,11 @@ public final class AccountCopies {
     /** In the order of their ids. */
     public Census census() {
         return new Census(tag, values);
+    }
+
+    /** The incomplete accounts that were not chosen. */
+    public List<TaggedValuation> otherIncomplete() {
+        return values.flagged();
     }
 
     public FrozenMarket market() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,10 +41,13 @@ import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Valuation;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Inventory.Article;
 import org.shortfall.protocol.service.Inventory.Use;
@@ -95,8 +99,12 @@ public final class FrozenHoldings {
     /** Names of merged stocks, under which a statement of this cut-off may have either the old shares or the new. */
     private final List<String> inUnknownShares;
 
+    /** The stocks that have bought another share for share since the cut-off. No lot records which of the two it was in. */
+    private final BitSet mixed = new BitSet();
+
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
+    private final Map<Integer, List<Reason>> doubts = new ConcurrentHashMap<>();
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
 
     /** On the apply thread. Null asks for every account. */
@@ -134,18 +142,49 @@ public final class FrozenHoldings {
                 .filter(spelling -> new DatedNames(state).isInUnknownShares(spelling, cutOffNs))
                 .map(names.instruments().spellings()::name)
                 .toList();
+        names.instruments()
+                .formerOwners
+                .boughtSince(-1)
+                .filter(target -> target.isMerger() && isMergedWithNoRatio(state, target.instrument(), cutOffNs))
+                .forEach(target -> mixed.set(names.instruments().survivor(target.instrument())));
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
     }
 
+    /** A merger that was in doubt has a time only under its buyer. */
+    private static boolean isMergedWithNoRatio(Sections state, int target, long sinceNs) {
+        long mergedNs = state.arrivals.absorbedNs(target);
+        return (mergedNs == 0
+                        ? state.arrivals.hasMergedSince(
+                                state.names.instruments().survivor(target), sinceNs)
+                        : mergedNs > sinceNs)
+                && state.adjustments.of(target).conversions().stream()
+                        .noneMatch(ratio -> ratio.effectiveNs() > sinceNs);
+    }
+
     /** From the apply thread. {@code done} runs on the executor of the last worker to finish. */
     void start(Workers workers, Runnable done) {
-        Runnable arrive = Workers.afterAll(workers.all().size(), done);
+        Runnable arrive = Workers.afterAll(2 * workers.all().size(), done);
         for (Worker worker : workers.all()) {
             worker.submit(tag, tag, false, book -> {
+                worker.value(book.valueShortfalls(new DoubtNoter()), arrive);
                 Pass pass = book.visit(chosen::get, account -> frozen.add(new Frozen(account, book.freeze(account))));
                 worker.value(pass, arrive);
             });
+        }
+    }
+
+    private final class DoubtNoter implements Book.Listener {
+        @Override
+        public void valued(int account, Valuation value) {
+            flagged(account, value);
+        }
+
+        @Override
+        public void flagged(int account, Valuation value) {
+            if (!value.margin().reasons().isEmpty()) {
+                doubts.put(account, value.margin().reasons());
+            }
         }
     }
 
@@ -157,6 +196,7 @@ public final class FrozenHoldings {
             accounts.add(new Written(one.id, ByteBuffer.wrap(writer.apply(one.account))));
         }
         LaterPostings later = laterPostings(files);
+
         Inventory.Packer packer = new Inventory.Packer();
         List<Inventory.Packed> packed = new ArrayList<>();
         Book scratch = new Book();
@@ -166,6 +206,14 @@ public final class FrozenHoldings {
             scratch = copy == 0 ? new Book() : scratch;
             scratch.read(copy, account.bytes);
             later.undo(account.id, scratch, copy);
+            later.undoAccruals(account.id, scratch, copy, payDates);
+            if (!mixed.isEmpty()
+                    && scratch.holdings(copy).lots().stream().anyMatch(lot -> mixed.get(lot.instrument()))) {
+                doubts.merge(
+                        account.id,
+                        List.of(Reason.of(Reason.Cause.INEXACT_PAST)),
+                        (own, past) -> Reason.join(past, own));
+            }
             packed.add(pack(account.id, scratch, copy, packer, later));
         }
         return new Inventory(
@@ -222,7 +270,9 @@ public final class FrozenHoldings {
                         .map(each -> new Inventory.Accrued(
                                 each.getKey(), currencyOf(each.getKey().instrument()), each.getValue()))
                         .toList(),
-                packer.take());
+                packer.take(),
+                // Until then a node of an earlier release may get the reply, and could not read them.
+                market.version().has(Version.V7) ? doubts.get(account) : null);
     }
 
     private int currencyIdOf(int instrument) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
@@ -38,6 +39,7 @@ import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
@@ -290,17 +292,54 @@ class StatementsTest {
         return desk.rig.ledger.applied().position();
     }
 
+    @Test
+    void aLaterBustLeavesAnUnpaidDividendOutOfPastCash() {
+        Fill fill = new Fill("v", 1, "A", "", "X", 100, 60 * ONE, 80 * SECOND);
+        desk.clock(95);
+        desk.send(fill);
+        desk.send(new Dividend("s", 1, "X", ONE, 90 * SECOND).asRegular().payableAt(500_000 * SECOND));
+        desk.clock(120);
+        assertThat(asOf(desk, CUT_OFF_NS)).isEqualTo(Map.of("USD", "14000", "X/", "100"));
+
+        desk.send(new FillBust("v", 2, fill, 110 * SECOND));
+
+        assertThat(asOf(desk, CUT_OFF_NS)).isEqualTo(Map.of("USD", "14000", "X/", "100"));
+        assertThat(asOf(desk, 115 * SECOND)).isEqualTo(Map.of("USD", "20000"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {90, 110})
+    void aPastThatALaterMergerHidesIsFlagged(long soldS) {
+        desk.clock(120);
+        desk.send(stock("T", 60));
+        desk.send(new Fill("v", 1, "A", "", "T", 1000, 60 * ONE, 80 * SECOND));
+        desk.send(new Fill("v", 2, "A", "", "T", -400, 60 * ONE, soldS * SECOND));
+        assertThat(inventory(desk, CUT_OFF_NS).accounts().getFirst().reasons()).isEmpty();
+
+        desk.send(new SymbolChange("T", "X", 115 * SECOND, SymbolChange.Type.MERGER));
+
+        assertThat(inventory(desk, CUT_OFF_NS).accounts().getFirst().reasons())
+                .map(Reason::cause)
+                .containsExactly(Reason.Cause.INEXACT_PAST);
+        assertThat(inventory(desk, Long.MAX_VALUE).accounts().getFirst().reasons())
+                .isEmpty();
+    }
+
     private static StatementAdjustment adjustment(
             long comparedAt, long run, int part, boolean last, String instrument, long change) {
         List<OfPosition> lines = List.of(new OfPosition("", instrument, Quantity.of(change), 0));
         return new StatementAdjustment("A", CUT_OFF_NS, comparedAt, run, part, last, lines, List.of(), "ann", "Monday");
     }
 
-    private static Map<String, String> asOf(Desk desk, long cutOffNs) {
+    private static Inventory inventory(Desk desk, long cutOffNs) {
         FrozenHoldings taken = desk.rig.await(done -> desk.rig.ledger.frozenHoldings(List.of("A"), cutOffNs, done));
-        Inventory inventory = taken.inventory((_, _) -> {
+        return taken.inventory((_, _) -> {
             throw new AssertionError("the shard keeps so few postings itself");
         });
+    }
+
+    private static Map<String, String> asOf(Desk desk, long cutOffNs) {
+        Inventory inventory = inventory(desk, cutOffNs);
         var account = inventory.open(inventory.accounts().getFirst());
         Map<String, String> held = new TreeMap<>();
         account.cash()

@@ -59,6 +59,13 @@ public record Answer(
         return Reason.join(staleReasons, notes);
     }
 
+    /** The same answer, stale for these reasons too. */
+    public Answer staleFor(List<Reason> more) {
+        return more.isEmpty()
+                ? this
+                : new Answer(account, margin, tag, priceAgeMs, true, Reason.join(staleReasons, more), notes);
+    }
+
     /** The same answer once more time has passed, such as the time that a call took. */
     public Answer agedBy(long elapsedMs) {
         int ageMs = (int) Math.min(UNKNOWN_AGE, priceAgeMs + elapsedMs);

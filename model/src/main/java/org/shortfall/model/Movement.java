@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public record Movement(
         @Added(since = Version.V6) @Nullable List<String> overriddenMarks) {
     private static final int MOST_MOVERS = 100;
 
-    /** Keeps the largest of the movers. */
+    /** Works out what the movers leave. */
     public Movement(
             String account,
             Tag from,
@@ -60,8 +61,8 @@ public record Movement(
                 terms,
                 cash,
                 trades,
-                largest(movers),
-                largest(movers).stream().reduce(Change.between(before, after), Change::without, Change::plus),
+                movers,
+                movers.stream().reduce(Change.between(before, after), Change::without, Change::plus),
                 sortedOrNull(overriddenMarks));
     }
 
@@ -90,10 +91,35 @@ public record Movement(
                 .toList();
     }
 
-    /** Joins the next span to this one. */
-    public Movement followedBy(Movement next) {
+    /** Keeps the instruments that moved the excess most. */
+    public Movement withLargestMovers() {
+        return new Movement(
+                account,
+                from,
+                to,
+                before,
+                after,
+                prices,
+                terms,
+                cash,
+                trades,
+                largest(instruments),
+                namedOverrides().stream());
+    }
+
+    /**
+     * Joins the next span to this one. Neither may have been cut.
+     *
+     * @param latestName what each of this span's names has become by the end of the next
+     */
+    public Movement followedBy(Movement next, UnaryOperator<String> latestName) {
         Map<String, Mover> movers = new HashMap<>();
-        Stream.concat(instruments.stream(), next.instruments.stream())
+        // A buyer's own shares come first, since the first of a name gives its opening quantity.
+        Stream<Mover> renamed = instruments.stream()
+                .sorted(Comparator.comparing(
+                        mover -> !latestName.apply(mover.instrument).equals(mover.instrument)))
+                .map(mover -> mover.named(latestName.apply(mover.instrument)));
+        Stream.concat(renamed, next.instruments.stream())
                 .forEach(mover -> movers.merge(mover.instrument, mover, Mover::followedBy));
         return new Movement(
                 account,
@@ -123,6 +149,10 @@ public record Movement(
             BigDecimal quantityAfter,
             @Nullable BigDecimal markBefore,
             @Nullable BigDecimal markAfter) {
+        Mover named(String name) {
+            return new Mover(name, equity, requirement, quantityBefore, quantityAfter, markBefore, markAfter);
+        }
+
         public Mover followedBy(Mover next) {
             return new Mover(
                     instrument,

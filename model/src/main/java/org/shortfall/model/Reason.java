@@ -205,7 +205,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         TWIN_OPTION(
                 Flag.INCOMPLETE,
                 true,
-                "another option with these terms was defined later, so what was sent for that one by its terms or OSI symbol is booked in this: correct any such trade and dismiss this, or reconcile the account");
+                "another option with these terms was defined later, so what was sent for that one by its terms or OSI symbol is booked in this: correct any such trade and dismiss this, or reconcile the account"),
+        INEXACT_PAST(
+                Flag.INCOMPLETE,
+                false,
+                "a merger, a change of terms or an amendment since the cut-off can't be undone exactly: export a later cut-off");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

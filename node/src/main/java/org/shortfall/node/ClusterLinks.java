@@ -2,10 +2,14 @@ package org.shortfall.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShardSender;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
@@ -13,8 +17,11 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.files.Forks;
+import org.shortfall.replica.queries.QueryException;
 import org.shortfall.transport.ClientPort;
 import org.shortfall.transport.NetworkLoop;
 
@@ -54,15 +61,10 @@ final class ClusterLinks implements AutoCloseable {
                         .thatForked(node.shard())
                         .ifPresent(birth -> opened.keep(
                                 new ParentWatch(sender.client(), node, birth, replica.forks(), fetchFromParent)));
+                replica.forks().reachOtherShardsBy((shard, query) -> ask(sender.client(), shard, query));
                 replica.forks()
-                        .reachOtherShardsBy((shard, query) -> sender.client()
-                                .query(shard, query, Consistency.CONFIRMED)
-                                .thenApply(Seen::value));
-                replica.forks()
-                        .readParentsHistoryBy((shard, query) -> sender.client()
-                                .query(shard, query, Consistency.CONFIRMED)
-                                .join()
-                                .value());
+                        .readParentsHistoryBy((shard, query) ->
+                                ask(sender.client(), shard, query).join());
             }
             Access access =
                     Access.of(cluster.nodeCredentials(), replica::grantOf).withNodesOf(cluster);
@@ -90,5 +92,22 @@ final class ClusterLinks implements AutoCloseable {
     @Override
     public void close() {
         opened.close();
+    }
+
+    /** The client has tried every node of that shard, so a failure that may pass is not sent on to this shard's other nodes. */
+    private static <R> CompletableFuture<R> ask(ShortfallClient client, int shard, Query<R> query) {
+        return client.query(shard, query, Consistency.CONFIRMED)
+                .thenApply(Seen::value)
+                .exceptionally(failure -> {
+                    Failure.Cause cause = ShortfallException.is(ShortfallException.Reason.NOT_FOUND, failure)
+                            ? Failure.Cause.NOT_FOUND
+                            : ShortfallException.is(ShortfallException.Reason.INVALID, failure)
+                                    ? Failure.Cause.INVALID
+                                    : Failure.Cause.FAILED;
+                    throw new QueryException(
+                            cause,
+                            String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
+                                    .getMessage()));
+                });
     }
 }

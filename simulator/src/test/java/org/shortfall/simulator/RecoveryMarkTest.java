@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
@@ -28,6 +29,7 @@ class RecoveryMarkTest {
         simulation.run(500 * MS);
         simulation.network.isolate(c.site);
         simulation.run(1000 * MS);
+        long lostNs = Timeline.START_WALL_NS + simulation.timeline.nowNs();
         long lostEpoch = simulation.status(a).epoch();
         long keptEpoch = simulation.status(c).epoch();
         assertThat(lostEpoch).isGreaterThan(keptEpoch + 10);
@@ -57,5 +59,17 @@ class RecoveryMarkTest {
         });
         assertThat(simulation.status(c).explanation()).contains("the gap 'recovery'");
         assertThat(simulation.status(c).gauges()).containsEntry("open_recovery", 1L);
+
+        assertThat(positionAt(lostNs)).asString().contains("NOT_FOUND", "a recovery lost");
+        assertThat(positionAt(lostNs - 1200 * MS)).isInstanceOf(Tag.class);
+        assertThat(positionAt(answers.getLast().tag().timeNs() - 100 * MS)).isInstanceOf(Tag.class);
+    }
+
+    private Object positionAt(long timeNs) {
+        List<Object> replies = new ArrayList<>();
+        c.call(service ->
+                service.query(new Query.PositionAt(timeNs), Gate.CONFIRMED, Reply.of(replies::add, replies::add)));
+        simulation.run(1000 * MS);
+        return replies.getFirst();
     }
 }

@@ -1279,9 +1279,22 @@ components:
         account: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Decimal", description: With the futures' gains up to their prices}
         currency: {type: string, default: USD}
+    IncompleteAccounts:
+      type: object
+      required: [incomplete, incomplete_accounts]
+      properties:
+        incomplete: {type: boolean}
+        incomplete_accounts:
+          type: array
+          items:
+            type: object
+            required: [account, reasons]
+            properties:
+              account: {type: string}
+              reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
     PositionList:
       type: object
-      allOf: [{$ref: "#/components/schemas/Envelope"}]
+      allOf: [{$ref: "#/components/schemas/Envelope"}, {$ref: "#/components/schemas/IncompleteAccounts"}]
       required: [positions, tags, token]
       properties:
         positions: {type: array, items: {$ref: "#/components/schemas/Position"}}
@@ -1289,7 +1302,7 @@ components:
         token: {type: string}
     BalanceList:
       type: object
-      allOf: [{$ref: "#/components/schemas/Envelope"}]
+      allOf: [{$ref: "#/components/schemas/Envelope"}, {$ref: "#/components/schemas/IncompleteAccounts"}]
       required: [cash, tags, token]
       properties:
         cash: {type: array, items: {$ref: "#/components/schemas/Balance"}}
@@ -1518,7 +1531,7 @@ components:
         stale: {type: boolean}
         incomplete: {type: boolean, description: "Whether any account is, listed or not"}
         reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
-        doubtful: {type: array, items: {$ref: "#/components/schemas/Answer"}, description: "Flagged accounts that are not in shortfall, least excess first. Not in an export."}
+        doubtful: {type: array, items: {$ref: "#/components/schemas/Answer"}, description: "Flagged accounts that are not in shortfall, least excess first. In an exposure, those whose doubts may hide a holding. Not in an export."}
         doubtful_total: {type: integer, format: int64}
         next_offset: {type: integer, format: int64}
         token: {type: string}
@@ -1705,6 +1718,7 @@ components:
       properties:
         actual: {$ref: "#/components/schemas/Answer"}
         supposed: {$ref: "#/components/schemas/Margin"}
+        without_proposal: {$ref: "#/components/schemas/Answer", description: "The answer as a read gives it, if the proposal brings in prices that the account does not use. Their age counts in actual."}
         token: {type: string}
     Stress:
       allOf:

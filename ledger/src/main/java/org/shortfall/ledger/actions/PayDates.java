@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
@@ -65,6 +66,14 @@ public final class PayDates {
         }
         return amount.multiply(BigDecimal.valueOf(unpaid))
                 .divide(BigDecimal.valueOf(total), amount.scale(), RoundingMode.HALF_EVEN);
+    }
+
+    /** The instrument's dividends that went ex after one time and by another. */
+    public Stream<Dividend> exBetween(int instrument, long afterNs, long byNs) {
+        return byInstrument == null
+                ? Stream.empty()
+                : byInstrument.getOrDefault(instrument, List.of()).stream()
+                        .filter(row -> afterNs < row.exTimeNs() && row.exTimeNs() <= byNs);
     }
 
     /** The name under which it was sent. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
@@ -157,11 +158,23 @@ public final class RecentFills implements Section {
                 .toList();
     }
 
+    /** The number that the next fill will get. A restore starts the numbers anew. */
+    public long nextNumber() {
+        return pagesTurned * PAGE_FILLS + end;
+    }
+
+    /** An account's kept fills from that number on, whatever their times. */
+    public Stream<Trade> numberedFrom(long first, int account) {
+        return LongStream.range(Math.max(first, oldest()), nextNumber())
+                .filter(fill -> pageOf(fill)[rowOf(fill) + ACCOUNT] == account)
+                .mapToObj(fill -> trade(pageOf(fill), rowOf(fill)));
+    }
+
     private FillChains linked() {
         if (chains == null) {
             chains = new FillChains(RING_PAGES * PAGE_FILLS);
         }
-        chains.extend(oldest(), pagesTurned * PAGE_FILLS + end, fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
+        chains.extend(oldest(), nextNumber(), fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
         return chains;
     }
 

@@ -345,4 +345,8 @@ public record Definition(
     private static @Nullable Long readOptional(ByteReader in) {
         return in.bool() ? in.signed() : null;
     }
+
+    public boolean isSettled() {
+        return standIn != null && standIn.isSettled();
+    }
 }

@@ -171,13 +171,7 @@ record ScopedQueries(ShardService service, Scope scope, Gate gate) {
         List<HolderList.Holder> own = all.largest().stream()
                 .filter(each -> scope.namesAccount(each.answer().account()))
                 .toList();
-        return new HolderList(
-                first(own, limit),
-                summary(
-                        all.summary(),
-                        own.stream().map(HolderList.Holder::answer).toList()),
-                HolderList.Sum.of(own, 1),
-                HolderList.Sum.of(own, -1));
+        return HolderList.of(own, scope.filter(all.summary().doubtful()), all.summary(), Math.max(0, limit));
     }
 
     private SuspenseList suspense(SuspenseList all, int limit) {

@@ -3,20 +3,46 @@ package org.shortfall.protocol.service;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 
 /**
  * Who holds an instrument, or options on it, in one shard and at one position. Books are netted, and values are in USD.
  *
  * @param largest by the size of their values, which a limit may have cut
- * @param summary no answers, but the count of all holders, and their age and reasons
+ * @param summary no answers, but the count of all holders, the accounts whose doubts may hide a holding, and the age and reasons of both
  * @param longs of the instrument itself, over all holders
  */
 public record HolderList(List<Holder> largest, Listing summary, Sum longs, Sum shorts) implements Valued {
     public static final Comparator<Holder> LARGEST_FIRST = Comparator.comparing(Holder::grossValue)
             .reversed()
             .thenComparing(holder -> holder.answer().account());
+
+    private static final Set<Reason.Cause> OF_THE_NODE = Set.of(
+            Reason.Cause.OUT_OF_TOUCH, Reason.Cause.SHARD_BEHIND, Reason.Cause.RECOVERED, Reason.Cause.SHARD_FULL);
+
+    /**
+     * Has the age and the reasons of just these accounts, so that it tells nothing of any other.
+     *
+     * @param valued gives the tag, and what makes all of the node's answers stale
+     */
+    public static HolderList of(List<Holder> holders, List<Answer> doubtful, Listing valued, int limit) {
+        List<Answer> used = Stream.concat(holders.stream().map(Holder::answer), doubtful.stream())
+                .toList();
+        List<Reason> reasons = Reason.summary(Stream.concat(
+                used.stream().flatMap(answer -> answer.reasons().stream()),
+                valued.reasons().stream().filter(reason -> OF_THE_NODE.contains(reason.cause()))));
+        int ageMs = used.stream().mapToInt(Answer::priceAgeMs).max().orElse(0);
+        return new HolderList(
+                holders.stream().limit(limit).toList(),
+                Listing.of(valued.tag(), List.of(), holders.size(), ageMs, reasons)
+                        .withDoubtful(doubtful.stream().limit(limit).toList(), doubtful.size()),
+                Sum.of(holders, 1),
+                Sum.of(holders, -1));
+    }
 
     /** One account's quantity and value of the instrument itself, which are zero if it has only options. */
     public record Holder(Answer answer, BigDecimal quantity, BigDecimal value, List<OptionHeld> options) {

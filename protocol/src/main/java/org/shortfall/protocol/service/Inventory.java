@@ -9,12 +9,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Accrual;
+import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -66,6 +69,7 @@ public record Inventory(
      * @param inexact a merger or a change of terms since the cut-off may have left a difference
      * @param amendments those that were taken out, as they came after the cut-off
      * @param dividends those that a statement of this cut-off may or may not include, as they have no pay date
+     * @param doubts why its answer at this tag is incomplete. Null if it is not, or before version 7: see {@link #reasons}
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record Packed(
@@ -75,7 +79,15 @@ public record Inventory(
             boolean inexact,
             List<Amendment> amendments,
             List<Accrued> dividends,
-            byte[] bytes) {
+            byte[] bytes,
+            @Added(since = Version.V7) @Nullable List<Reason> doubts) {
+        /** Why these positions and cash may not be the account's own at the cut-off. */
+        public List<Reason> reasons() {
+            return Reason.join(
+                    inexact ? List.of(Reason.of(Reason.Cause.INEXACT_PAST)) : List.of(),
+                    doubts == null ? List.of() : doubts);
+        }
+
         /** A statement's cash has no date, so what the account held before its latest is no longer known. */
         public void requireNoStatementAfter(long timeNs) {
             if (cutOffNs > timeNs) {

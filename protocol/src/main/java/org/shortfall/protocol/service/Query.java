@@ -86,8 +86,19 @@ public sealed interface Query<R> {
     /** Answers as of earlier positions, in the order asked, recomputed in one pass over the node's files. */
     record AsOf(List<AccountAt> wanted) implements Heavy<Listing> {}
 
-    /** Why an account's margin moved between two positions of its shard. */
-    record Why(String account, long from, long to) implements Heavy<Movement> {}
+    /** Why an account's margin moved between two positions of its shard.
+     *
+     * @param isUncut asks for every instrument, as a shard does that carries the span on past its fork
+     */
+    record Why(
+            String account,
+            long from,
+            long to,
+            @Added(since = Version.V7) boolean isUncut) implements Heavy<Movement> {
+        public Why(String account, long from, long to) {
+            this(account, from, to, false);
+        }
+    }
 
     /** The last position that was journaled by this time. */
     record PositionAt(long timeNs) implements Heavy<Tag> {}

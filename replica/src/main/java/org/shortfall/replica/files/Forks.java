@@ -18,6 +18,7 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
@@ -40,6 +41,9 @@ public final class Forks {
 
     /** The table that forked this shard, and the shard that it was forked from. */
     public record Birth(int version, int parent) {}
+
+    /** Explains the rest of a span from this shard's files. The first half is empty if the account was opened after the fork. */
+    public interface CarryOn extends BiFunction<Query.Why, Optional<Movement>, CompletableFuture<Object>> {}
 
     /** How far another shard has come. */
     private enum Stage {
@@ -258,11 +262,13 @@ public final class Forks {
         });
     }
 
-    /** A child has no history from before its fork, so the parent answers for those positions. Says whether it will. */
-    public boolean passesToParent(Query<?> query, Ledger ledger, Reply<Object> reply) {
+    /** A child has no history from before its fork, so the parent answers for those positions. Says whether it will.
+     *
+     * @param carryOn takes an explanation from the fork to the end of its span
+     */
+    public boolean passesToParent(Query<?> query, Ledger ledger, CarryOn carryOn, Reply<Object> reply) {
         Ownership.Origin origin = ledger.ownership().origin();
-        CompletableFuture<?> passed =
-                origin == null ? null : pass(query, origin, ledger.applied().shard());
+        CompletableFuture<?> passed = origin == null ? null : pass(query, origin, ledger, carryOn);
         if (origin == null || passed == null) {
             return false;
         }
@@ -277,7 +283,7 @@ public final class Forks {
                 reply.succeed(result);
             } else {
                 reply.fail(new Failure(
-                        Failure.Cause.NOT_FOUND,
+                        QueryException.causeOf(failure),
                         "that position is from before this shard was forked from shard %d, which says: %s"
                                 .formatted(
                                         origin.parent(),
@@ -310,29 +316,33 @@ public final class Forks {
                                 parentsHistory.apply(origin.parent(), new Query.Recoveries()));
                         return postings;
                     } catch (CompletionException e) {
-                        throw new StorageException(
+                        throw new QueryException(
+                                QueryException.causeOf(e),
                                 "the cut-off is from before this shard was forked from shard %d, which says: %s"
                                         .formatted(
                                                 origin.parent(),
                                                 Objects.requireNonNullElse(e.getCause(), e)
-                                                        .getMessage()),
-                                e);
+                                                        .getMessage()));
                     }
                 });
     }
 
     /** A span across the fork is asked in two halves. Null if the query is all about this shard's own history. */
-    private @Nullable CompletableFuture<?> pass(Query<?> query, Ownership.Origin origin, int shard) {
+    private @Nullable CompletableFuture<?> pass(
+            Query<?> query, Ownership.Origin origin, Ledger ledger, CarryOn carryOn) {
+        int shard = ledger.applied().shard();
         long fork = origin.position();
         int parent = origin.parent();
         return switch (query) {
             case Query.PositionAt(long timeNs) -> timeNs < origin.timeNs() ? ask(parent, query) : null;
-            case Query.Why(String account, long from, long to)
+            case Query.Why(String account, long from, long to, boolean isUncut)
             when from < fork && fork < to ->
-                joined(
-                        ask(parent, new Query.Why(account, from, fork)),
-                        ask(shard, new Query.Why(account, fork, to)),
-                        Movement::followedBy);
+                ask(parent, new Query.Why(account, from, fork, ledger.version().has(Version.V7)))
+                        .thenApply(Optional::of)
+                        .exceptionallyCompose(failure -> QueryException.isNoSuchAccount(failure)
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure))
+                        .thenCompose(first -> carryOn.apply(new Query.Why(account, fork, to, isUncut), first));
             case Query.ActivityOf(String account, long from, long to, int limit)
             when from < fork && fork < to ->
                 joined(

@@ -37,8 +37,11 @@ record AccountQueries(QueryCall.Context context, Stages stages, QueryTurns break
                                 ? stages.smallParts()
                                 : stages.largeParts(),
                         () -> {
-                            // A name may have gained another meaning since it was looked up.
-                            if (excerpt == null || !scope.equals(Forecasts.scopeOf(query.supposition(), names))) {
+                            // A name may have gained another meaning since it was looked up, and a worker
+                            // does not know what is settled.
+                            if (excerpt == null
+                                    || scope.traded().stream().anyMatch(call.ledger::isSettled)
+                                    || !scope.equals(Forecasts.scopeOf(query.supposition(), names))) {
                                 return new QueryCall.Next(
                                         () -> amongBreakdowns(query.account(), call, () -> whatIfOnCopy(query, call)));
                             }

@@ -34,6 +34,7 @@ record NamedMarket<M extends ListedMarket>(M market, NameTables names) {
 
     int currency(String code) {
         if (code.equalsIgnoreCase(Instrument.BASE_CURRENCY)) {
+            requireMajorUnit(code, Instrument.BASE_CURRENCY);
             return Terms.USD;
         } else if (terms(listed(code)).kind() != Kind.FX) {
             throw new InvalidInputException(code + " is not a currency");
@@ -67,8 +68,18 @@ record NamedMarket<M extends ListedMarket>(M market, NameTables names) {
                     .formatted(name, names.instruments().name(id)));
         } else if (!market.canValue(id)) {
             throw new InvalidInputException("the underlying or the currency of " + name + " is not defined yet");
+        } else if (terms(id).kind() == Kind.FX) {
+            requireMajorUnit(name, spelt(name, names));
         }
         return id;
+    }
+
+    /** Vendors write a minor unit in mixed case, such as GBp for pence. */
+    private static void requireMajorUnit(String typed, String currency) {
+        if (!typed.equals(currency) && !typed.equals(currency.toLowerCase(Locale.ROOT))) {
+            throw new InvalidInputException(
+                    "%1$s may be a hundredth of %2$s: state it in %2$s".formatted(typed, currency));
+        }
     }
 
     Terms terms(int instrument) {

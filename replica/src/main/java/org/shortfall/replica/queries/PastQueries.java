@@ -15,6 +15,7 @@ import org.shortfall.audit.NotRecordedException;
 import org.shortfall.audit.Parent;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.backoffice.statements.LaterPostings;
 import org.shortfall.model.Activity;
@@ -92,11 +93,22 @@ public final class PastQueries {
     }
 
     /** A caller's clock may be a little ahead of the node's. */
-    Tag positionAt(long timeNs, long nowNs, Tag applied, long stepsBack) {
-        if (timeNs != Long.MAX_VALUE && timeNs > Math.max(nowNs, applied.timeNs()) + TimeUnit.MINUTES.toNanos(1)) {
+    Tag positionAt(long timeNs, long nowNs, Ledger ledger) {
+        Tag applied = ledger.applied();
+        if (timeNs == Long.MAX_VALUE) {
+            return applied;
+        } else if (timeNs > Math.max(nowNs, applied.timeNs()) + TimeUnit.MINUTES.toNanos(1)) {
             throw new InvalidInputException(Times.format(timeNs) + " is in the future");
         }
-        return timeNs >= applied.timeNs() ? applied : replay(audit -> audit.positionAt(timeNs, stepsBack));
+        Tag last = timeNs >= applied.timeNs() ? applied : replay(audit -> audit.positionAt(timeNs, ledger.stepsBack()));
+        if (timeNs > last.timeNs() && ledger.recoveries().lineage().breaksOffAt(last.position())) {
+            throw new QueryException(
+                    Failure.Cause.NOT_FOUND,
+                    "a recovery lost what shard %d had at %s. The last position that it kept is %d, of %s"
+                            .formatted(
+                                    last.shard(), Times.format(timeNs), last.position(), Times.format(last.timeNs())));
+        }
+        return last;
     }
 
     Activity activity(Query.ActivityOf query, Tag applied) {
@@ -107,10 +119,11 @@ public final class PastQueries {
                 .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
     }
 
-    Movement why(Query.Why query, Tag applied) {
+    Movement why(Query.Why query, @Nullable Movement earlier, Tag applied) {
         requireReached(query.from(), applied);
         requireReached(query.to(), applied);
-        return replay(audit -> Optional.ofNullable(audit.why(query.account(), query.from(), query.to())))
+        return replay(audit -> Optional.ofNullable(audit.whyUncut(query.account(), query.from(), query.to(), earlier)))
+                .map(whole -> query.isUncut() ? whole : whole.withLargestMovers())
                 .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
     }
 

@@ -31,6 +31,14 @@ final class QueryCall {
 
     /** What all of a replica's calls share. */
     record Context(Answers answers, PriceDesk desk, Clock clock, HeapRoom heap, Consumer<String> log) {
+        Envelope envelope(Ledger ledger, Tag tag, boolean wasOutOfTouch) {
+            return new Envelope(
+                    tag,
+                    answers.isOutOfTouch(wasOutOfTouch),
+                    ledger.recoveries().isOpen(),
+                    answers.isShardFull());
+        }
+
         void requireHeap(long bytes) {
             if (!heap.canLend(bytes)) {
                 throw new QueryException(
@@ -138,14 +146,7 @@ final class QueryCall {
     /** A result with no tag of its own gets the ledger's present one, which covers whatever it was made from. */
     private void succeed(Object result) {
         long agedAtNs = firstAging == null ? askedAtNs : firstAging.agedAtNs;
-        Consumer<Tag> send = tag -> reply.succeed(
-                result,
-                agedAtNs,
-                new Envelope(
-                        tag,
-                        wasOutOfTouch || context.answers.isOutOfTouch(unordered),
-                        ledger.recoveries().isOpen(),
-                        context.answers.isShardFull()));
+        Consumer<Tag> send = tag -> reply.succeed(result, agedAtNs, context.envelope(ledger, tag, wasOutOfTouch));
         if (readAt == null) {
             ledger.reached(send);
         } else {

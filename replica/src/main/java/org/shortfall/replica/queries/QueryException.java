@@ -1,6 +1,7 @@
 package org.shortfall.replica.queries;
 
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.storage.StorageException;
 
 /** Ends a query with a failure for its caller. */
 public final class QueryException extends RuntimeException {
@@ -9,13 +10,22 @@ public final class QueryException extends RuntimeException {
 
     private final Failure.Cause reason;
 
-    QueryException(Failure.Cause reason, String message) {
+    public QueryException(Failure.Cause reason, String message) {
         super(message);
         this.reason = reason;
     }
 
     static QueryException noSuchAccount(String account) {
         return new QueryException(Failure.Cause.NOT_FOUND, NO_SUCH_ACCOUNT + account);
+    }
+
+    /** The cause that a node gave, through whatever wraps it. History that is gone is not found, and any other fault may pass. */
+    public static Failure.Cause causeOf(Throwable failure) {
+        return switch (failure) {
+            case QueryException known -> known.reason;
+            case StorageException _ -> Failure.Cause.NOT_FOUND;
+            default -> failure.getCause() == null ? Failure.Cause.UNAVAILABLE : causeOf(failure.getCause());
+        };
     }
 
     Failure failure() {

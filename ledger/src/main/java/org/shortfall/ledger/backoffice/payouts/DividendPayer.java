@@ -508,9 +508,7 @@ public final class DividendPayer {
         effects.toHolders(new BookEffect.DividendsBeforeSplit(payment, era, lastOldNs, pasts));
         BitSet paying = new BitSet();
         paying.set(entry.instrument());
-        state.recentFills.since(exTimeNs, paying).stream()
-                .filter(fill -> fill.timeNs() <= lastOldNs)
-                .forEach(fill -> takeBackOn(fill, payment, pasts));
+        takeBackOn(state.recentFills.between(exTimeNs, lastOldNs, paying), Map.of(entry.instrument(), payment), pasts);
         // A statement's break may have been the dividend, and an account that opened after the split has no old shares.
         if (state.cutOffs.coversAny(exTimeNs)) {
             state.doubts.raiseOnAllWhoHaveHeld(
@@ -518,11 +516,14 @@ public final class DividendPayer {
         }
     }
 
-    private void takeBackOn(RecentFills.Trade fill, DividendPayment payment, ClosedPasts pasts) {
-        BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
-        effects.toAccount(
-                fill.account(),
-                new AccountEffect.DividendOnTrade(payment, pasts.of(fill.account()), undone, fill.timeNs()));
+    private void takeBackOn(List<RecentFills.Trade> fills, Map<Integer, DividendPayment> payments, ClosedPasts pasts) {
+        effects.toFills(
+                fills,
+                fill -> new AccountEffect.DividendOnTrade(
+                        Objects.requireNonNull(payments.get(fill.instrument())),
+                        pasts.of(fill.account()),
+                        Quantity.toBigDecimal(-fill.millionths()),
+                        fill.timeNs()));
     }
 
     /** What was held at an ex time is what is held now, less the fills since. All share one search of the accounts. */
@@ -545,9 +546,7 @@ public final class DividendPayer {
                 .orElseThrow();
         ClosedPasts pasts = state.statements.cutOffsOver(firstNs);
         effects.toHolders(new BookEffect.DividendsDue(payments, pasts));
-        for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
-            takeBackOn(fill, Objects.requireNonNull(payments.get(fill.instrument())), pasts);
-        }
+        takeBackOn(state.recentFills.since(firstNs, paying), payments, pasts);
     }
 
     private DividendPayment payment(int instrument, List<Dividend> chosen, boolean reversed, boolean movesCash) {

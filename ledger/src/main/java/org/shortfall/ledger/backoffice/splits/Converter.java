@@ -41,7 +41,7 @@ public record Converter(Sections state, Effects effects) {
     /** Fills in the new terms that came first are taken out, and booked again afterwards. It returns those. */
     List<RecentFills.Trade> convert(BitSet instruments, long effectiveNs, IntFunction<Conversion> conversions) {
         List<RecentFills.Trade> early = state.recentFills.since(effectiveNs, instruments);
-        early.forEach(trade -> book(trade, -trade.millionths()));
+        effects.toFills(early, trade -> rebooked(trade, -trade.millionths()));
         Map<Integer, Payouts> payouts = new HashMap<>();
         boolean hasJumped = instruments.stream()
                 .anyMatch(id ->
@@ -53,7 +53,7 @@ public record Converter(Sections state, Effects effects) {
             state.met.add(Need.instrument(id));
         });
         effects.toHolders(new BookEffect.SplitLots(payouts, effectiveNs, state.statements.cutOffsOver(effectiveNs)));
-        early.forEach(trade -> book(trade, trade.millionths()));
+        effects.toFills(early, trade -> rebooked(trade, trade.millionths()));
         early.forEach(state.statedActions::rebooked);
         new OptionSymbols(state, effects).doubtTradesByOldTerms(early);
         state.suspense.checkHoldingsAgain();
@@ -74,10 +74,8 @@ public record Converter(Sections state, Effects effects) {
         state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.LATE_SPLIT, why);
     }
 
-    private void book(RecentFills.Trade trade, long millionths) {
-        effects.toAccount(
-                trade.account(),
-                new AccountEffect.Rebooked(trade.book(), trade.instrument(), millionths, trade.price()));
+    private static AccountEffect rebooked(RecentFills.Trade trade, long millionths) {
+        return new AccountEffect.Rebooked(trade.book(), trade.instrument(), millionths, trade.price());
     }
 
     private void convert(int id, Conversion conversion, boolean hasJumped) {

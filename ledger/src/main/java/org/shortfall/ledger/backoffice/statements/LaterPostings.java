@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -29,6 +30,7 @@ import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -54,6 +56,7 @@ public final class LaterPostings implements PostingSink {
 
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
     private final Map<Integer, List<Traded>> amendments = new HashMap<>();
+    private final Map<Integer, List<Traded>> amendedTrades = new HashMap<>();
     private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
 
     private final BitSet redefined;
@@ -115,6 +118,9 @@ public final class LaterPostings implements PostingSink {
             case Traded trade -> add(trade);
             case Amended amended -> {
                 add(amended.trade());
+                amendedTrades
+                        .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
+                        .add(amended.trade());
                 if (hasHadActionSince(amended.trade())) {
                     inexact.set(amended.account());
                 }
@@ -264,6 +270,23 @@ public final class LaterPostings implements PostingSink {
                             copy,
                             lot.instrument(),
                             paid -> paid.onLot(lot.quantity(), cutOffNs).negate()));
+        }
+    }
+
+    /** Gives back what later amendments took from the dividends that the account was owed at the cut-off. */
+    public void undoAccruals(int account, Book scratch, int copy, PayDates payDates) {
+        for (Traded trade : amendedTrades.getOrDefault(account, List.of())) {
+            PaidDividends paid = dividends.get(trade.instrument());
+            if (paid != null) {
+                payDates.exBetween(trade.instrument(), trade.timeNs(), cutOffNs)
+                        .forEach(dividend -> scratch.history()
+                                .accrue(
+                                        copy,
+                                        new Accrual(dividend.exTimeNs(), trade.instrument()),
+                                        paid.worth(
+                                                dividend, Quantity.toBigDecimal(-trade.millionths()), trade.timeNs()),
+                                        paid.keptNs()));
+            }
         }
     }
 
