@@ -32,6 +32,7 @@ final class Coverage {
 
     private final DeskState desk;
     private final Relays relays;
+    private final Handovers handovers;
     private final List<Introduction> introductions = new ArrayList<>();
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -43,6 +44,7 @@ final class Coverage {
     Coverage(DeskState desk, Relays relays) {
         this.desk = desk;
         this.relays = relays;
+        handovers = new Handovers(desk);
         claimed = new Watermarks(desk.catalogue.assignments, desk.time);
     }
 
@@ -90,7 +92,7 @@ final class Coverage {
     }
 
     private boolean hasCaughtUp(int site, int feed, List<Watermark> own, long nowNs) {
-        long neededNs = Math.max(claimed.timeNs(feed, nowNs), desk.journaled.timeNs(feed, nowNs));
+        long neededNs = Math.max(claimed.timeNs(feed, nowNs), desk.reached.timeNs(feed, nowNs));
         return neededNs == 0
                 || watermarksOf(site, own).stream().anyMatch(each -> each.feed() == feed && each.timeNs() >= neededNs);
     }
@@ -118,6 +120,7 @@ final class Coverage {
         }
         introductions.forEach(each -> limit(claim.watermarks, each, own));
         claim.watermarks.forEach(each -> claimed.offer(each, nowNs));
+        claim.drops.addAll(handovers.dropsFor(claimed.all(), own, nowNs));
         return claim;
     }
 

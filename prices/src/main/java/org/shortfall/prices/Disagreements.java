@@ -14,6 +14,9 @@ final class Disagreements {
 
     private final BitSet unseen = new BitSet();
 
+    /** The copy's own tick raised these, so they can be judged as soon as it has reached the journal's watermark. */
+    private final BitSet ticked = new BitSet();
+
     // Two generations share one time, so that a feed with coarse times costs a bit for each tick.
     private final BitSet newer = new BitSet();
     private final BitSet older = new BitSet();
@@ -24,9 +27,15 @@ final class Disagreements {
         older.clear(id);
     }
 
+    /** The copy's tick has lost to the standing mark. */
+    void lost(int id) {
+        watch(id);
+        ticked.set(id);
+    }
+
     /** @param isUnseen the copy did not see what led to this tick */
     void withhold(int id, long sourceNs, boolean isUnseen) {
-        watch(id);
+        lost(id);
         withheldNs.put(id, sourceNs);
         unseen.set(id, isUnseen);
     }
@@ -36,6 +45,7 @@ final class Disagreements {
         older.clear(id);
         withheldNs.remove(id);
         unseen.clear(id);
+        ticked.clear(id);
     }
 
     /**
@@ -64,8 +74,12 @@ final class Disagreements {
         return !withheldNs.isEmpty();
     }
 
-    IntStream withheld() {
-        return withheldNs.keySet().stream().mapToInt(Long::intValue);
+    IntStream all() {
+        return IntStream.concat(newer.stream(), older.stream());
+    }
+
+    IntStream ticked() {
+        return ticked.stream();
     }
 
     boolean isWithheld(int id) {

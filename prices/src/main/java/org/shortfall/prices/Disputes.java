@@ -19,7 +19,7 @@ import org.shortfall.protocol.Marks;
 final class Disputes {
     private static final long BETWEEN_ASKINGS_NS = 25 * Durations.MS;
 
-    /** A peer that has not answered in this time is taken to be dark. */
+    /** A peer that has not answered the question, or any ping, in this time is taken to be dark. */
     private static final long PATIENCE_NS = 6 * BETWEEN_ASKINGS_NS;
 
     /**
@@ -31,11 +31,13 @@ final class Disputes {
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
+    private final Timekeeper time;
     private final List<Dispute> open = new ArrayList<>();
     private long nextNumber;
     private long askedAtNs;
 
-    Disputes(PriceDesk.Options options, PriceDesk.Output output, MentionTracker mentions) {
+    Disputes(PriceDesk.Options options, PriceDesk.Output output, MentionTracker mentions, Timekeeper time) {
+        this.time = time;
         this.mentions = mentions;
         this.options = options;
         this.output = output;
@@ -74,7 +76,7 @@ final class Disputes {
         if (open.isEmpty()) {
             return List.of();
         }
-        Predicate<Dispute> isSettled = each -> each.unheard.isEmpty() || nowNs - each.sinceNs >= PATIENCE_NS;
+        Predicate<Dispute> isSettled = each -> each.unheard.stream().allMatch(peer -> time.isSilent(peer, PATIENCE_NS, nowNs)) || nowNs - each.sinceNs >= PATIENCE_NS;
         List<Dispute> settled = open.stream().filter(isSettled).toList();
         open.removeIf(isSettled);
         if (nowNs - askedAtNs >= BETWEEN_ASKINGS_NS) {

@@ -136,10 +136,17 @@ final class FeedTicks {
 
     /** Goes on from the journal's tick, which is of this source time. */
     void follow(int id, long sourceNs, long price, long timeNs) {
+        // The caller may know only a date of that time. Taken for the time itself, it would make the feed's next ticks look old.
+        long ownNs = isAt(id, timeNs) ? sourceNs(id) : sourceNs;
         set(id, price, timeNs);
         unproven.clear(id);
-        corrections.adopt(id, sourceNs, timeNs(id));
+        corrections.adopt(id, Math.min(sourceNs, ownNs), timeNs);
         joinedLate.set(id);
+    }
+
+    /** The source time of the latest tick. */
+    long sourceNs(int id) {
+        return corrections.sourceNs(id, timeNs(id));
     }
 
     /** Whether this copy has seen the feed take this tick back. */

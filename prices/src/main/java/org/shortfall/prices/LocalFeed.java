@@ -141,6 +141,10 @@ final class LocalFeed {
         return messageWatermarkNs;
     }
 
+    long advancedAtNs() {
+        return advancedAtNs;
+    }
+
     boolean isReplaying() {
         return messageWatermarkNs < Math.max(watermarkNs, replayEndNs);
     }
@@ -155,7 +159,12 @@ final class LocalFeed {
      * feed often goes back to an earlier price of it, and an image that says so is simply the next tick.
      */
     boolean mayBeFromACache(long sourceNs) {
-        return inImage && !followsImage && previousWatermarkNs >= endOf(sourceNs);
+        return inImage && !followsImage && !isPresent(sourceNs);
+    }
+
+    /** Whether the period that this source time stands for had yet to end at the message before the latest. */
+    boolean isPresent(long sourceNs) {
+        return previousWatermarkNs < endOf(sourceNs);
     }
 
     /** The end of the longest period, of a power of ten up to a second, that this date may stand for. */

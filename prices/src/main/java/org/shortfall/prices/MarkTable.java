@@ -25,12 +25,16 @@ final class MarkTable {
 
     final InstrumentRows rows = new InstrumentRows();
     final ReplacedMarks replaced = new ReplacedMarks(rows);
+    final RecentTies recentTies = new RecentTies();
 
     /** The offered mark supersedes the journal's. For any other instrument, the journal reflects every tick ever offered. */
     private final IdSet unjournaled = new IdSet();
 
     /** Offered since a leader last cut the mark, or a follower last relayed it as late. */
     private final IdSet unsent = new IdSet();
+
+    /** Offered, and neither cut nor relayed in any way since. */
+    private final IdSet unrelayed = new IdSet();
 
     /** By epochs. A price that the ledger has lowered for a dividend is still the feed's. */
     private final TakenBack takenBack = new TakenBack();
@@ -157,11 +161,26 @@ final class MarkTable {
         }
     }
 
+    /** Whether the offered mark would replace the journal's, and has not left this site. */
+    boolean mayWithdraw(int id) {
+        return unrelayed.contains(id) && !isOfferJournaled(id);
+    }
+
+    /** Takes back the offered mark, so that it is neither cut nor relayed. */
+    void withdraw(int id) {
+        put(id, PRICE, journaledPrice(id), journaledTimeNs(id));
+        compareAgain(id);
+    }
+
     private void offer(int id, long price, long timeNs) {
+        if (Corrections.mayTie(timeNs, standingTimeNs(id)) && price != standingQuote(id)) {
+            recentTies.add(id);
+        }
         if (Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE))) {
             put(id, PRICE, price, timeNs);
             if (!isJournaled(id, price, timeNs)) {
-                unjournaled.add(id);
+ unjournaled.add(id);
+ unrelayed.add(id);
                 unsent.add(id);
             }
         }
@@ -184,8 +203,7 @@ final class MarkTable {
                 takenBack.add(id, journaledQuote(id), journaledTimeNs(id));
             }
             setJournaled(id, marks.price(row), marks.timeNs(row));
-            if (marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE)
-                    && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
+            if ((marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE) || unjournaled.contains(id)) && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
                 tied.accept(id);
             }
         }
@@ -249,7 +267,8 @@ final class MarkTable {
                     if (part.size() == mostInPart) {
                         parts.add(part.build());
                     }
-                    part.add(id, rows.get(id, PRICE), rows.get(id, TIME));
+                    unrelayed.remove(id);
+ part.add(id, rows.get(id, PRICE), rows.get(id, TIME));
                 }
             }
         });
@@ -301,6 +320,7 @@ final class MarkTable {
         rows.makeRoomFor(id);
         unjournaled.growTo(rows.capacity());
         unsent.growTo(rows.capacity());
+ unrelayed.growTo(rows.capacity());
         chosen.growTo(rows.capacity());
     }
 

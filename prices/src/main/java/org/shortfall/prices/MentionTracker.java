@@ -87,6 +87,10 @@ final class MentionTracker {
         return named;
     }
 
+    boolean isAnyAwaited() {
+        return !awaited.isEmpty();
+    }
+
     boolean isAwaited(int id) {
         return awaited.get(id);
     }

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,17 @@ final class Omissions {
     private long lateFeeds;
     private long lackingFeeds;
     private long suppliedFeeds;
+
+    /** Those that this site has ceased to lack, by a tick that the leader may have yet to get. */
+    private final BitSet regained = new BitSet();
+
+    private long regainedAtNs;
+
+    /** The feeds of which the latest report is the first to list some instrument. */
+    private long newlyLackingFeeds;
+
+    private List<Watermark> atLatestReport = List.of();
+    private List<Watermark> atReportBefore = List.of();
 
     Omissions(DeskState desk, FeedIntake intake, long nowNs) {
         this.desk = desk;
@@ -76,10 +88,20 @@ final class Omissions {
         return suppliedFeeds;
     }
 
-    /** Those of this site's watermarks that the leader may have. It takes a site that has reported nothing to lack nothing. */
+    /**
+     * Those of this site's watermarks that the leader may have. It takes a site that has reported nothing to lack nothing.
+     * A report may be lost or overtaken, so a watermark that depends on a new one waits until that has been repeated.
+     */
     List<Watermark> relayable(List<Watermark> watermarks) {
-        return lackingFeeds == 0 || byPeer.containsKey(desk.leader())
-                ? watermarks
+        if (lackingFeeds == 0) {
+            return watermarks;
+        }
+        return byPeer.containsKey(desk.leader())
+                ? watermarks.stream()
+                        .flatMap(each -> each.isAmong(newlyLackingFeeds)
+                                ? atReportBefore.stream().filter(earlier -> earlier.feed() == each.feed())
+                                : Stream.of(each))
+                        .toList()
                 : watermarks.stream()
                         .filter(each -> !each.isAmong(lackingFeeds))
                         .toList();
@@ -121,6 +143,9 @@ final class Omissions {
         long unsettledFeeds = intake.unsettledFeeds();
         lateFeeds = 0;
         lackingFeeds = 0;
+        newlyLackingFeeds = 0;
+        atReportBefore = atLatestReport;
+        atLatestReport = intake.watermarks();
         BitSet lacked = new BitSet();
         for (Map.Entry<String, Integer> feed : desk.catalogue.feeds().entrySet()) {
             LocalFeed local = intake.feeds().get(feed.getKey());
@@ -140,10 +165,31 @@ final class Omissions {
             if (local.isInImage() || (unsettledFeeds & 1L << bit) != 0) {
                 ofFeed.or(lackedAt(desk.options.self(), bit));
             }
+            keepRegained(ofFeed, bit, nowNs);
             lacked.or(ofFeed);
             lackingFeeds |= ofFeed.isEmpty() ? 0 : 1L << bit;
+            ofFeed.andNot(own.instruments());
+            newlyLackingFeeds |= ofFeed.isEmpty() ? 0 : 1L << bit;
         }
         desk.mentions.mute(lateFeeds);
         own = new Omitted(liveFeeds, lacked);
+        regained.and(lacked);
+    }
+
+    /** A report can overtake the tick that ended a lack. The watermarks from before that tick would then seem to cover it. */
+    private void keepRegained(BitSet lacked, int feed, long nowNs) {
+        if (desk.isLeading() || own.instruments().isEmpty()) {
+            return;
+        }
+        BitSet ended = lackedAt(desk.options.self(), feed);
+        ended.andNot(lacked);
+        regained.andNot(lacked);
+        for (int id = ended.nextSetBit(0); id >= 0; id = ended.nextSetBit(id + 1)) {
+            if (!desk.table.isOfferJournaled(id)) {
+                regainedAtNs = regained.get(id) ? regainedAtNs : nowNs;
+                regained.set(id);
+                lacked.set(id, nowNs - regainedAtNs < PATIENCE_NS);
+            }
+        }
     }
 }

@@ -46,6 +46,10 @@ final class PeerClock {
         return leastOffsetNs - driftNs(nowNs);
     }
 
+    boolean wasHeardSince(long timeNs) {
+        return heardAtNs - timeNs >= 0;
+    }
+
     long roundTripNs() {
         return mostOffsetNs - leastOffsetNs;
     }

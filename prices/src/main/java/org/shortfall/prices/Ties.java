@@ -1,5 +1,7 @@
 package org.shortfall.prices;
 
+import org.shortfall.protocol.Epoch;
+import org.shortfall.model.Tick;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,7 +25,9 @@ final class Ties {
 
     private final FeedInstruments catalogue;
     private final MarkTable table;
+    
     private final Watermarks journaled;
+
     private final MentionTracker mentions;
     private final Timekeeper time;
     private final DoubtedPrices doubts;
@@ -34,7 +38,7 @@ final class Ties {
     Ties(DeskState desk, Disputes disputes, Map<String, LocalFeed> feeds, Upheld upheld) {
         catalogue = desk.catalogue;
         table = desk.table;
-        journaled = desk.journaled;
+        journaled = desk.reached;
         mentions = desk.mentions;
         time = desk.time;
         doubts = desk.doubts;
@@ -61,7 +65,7 @@ final class Ties {
             long timeNs = Corrections.mayTie(sourceNs, table.standingTimeNs(id))
                     ? dateTie(message, feed, id, price, sourceNs, isLatest, isLate)
                     : feed.latest.date(id, price, sourceNs, isLatest);
-            if (timeNs != sourceNs) {
+if (timeNs != sourceNs) {
                 datesByRow.put(row, timeNs);
             }
         }
@@ -91,7 +95,13 @@ final class Ties {
         FeedTicks latest = feed.latest;
         long standing = table.standingQuote(id);
         long standingNs = table.standingTimeNs(id);
+        // The journal's watermark may be waiting for a dispute, while its marks come from a prompter copy.
+        boolean mayBeBehind = isLate || isSlow(feed);
+        boolean isOwn = ownFeedOf(id).equals(message.feed());
         boolean wasBroken = latest.isFromBeforeBreak(id);
+        if (isOwn && !wasBroken && !mayBeBehind && latest.isCorrectedBy(id, price, sourceNs) && isOutcounted(feed, id, sourceNs)) {
+            latest.follow(id, sourceNs, standing, standingNs);
+        }
         boolean wasUnproven = latest.unproven.get(id);
         boolean hadStanding = latest.has(id, standing, standingNs);
         boolean corrects = latest.isCorrectedBy(id, price, sourceNs);
@@ -101,12 +111,10 @@ final class Ties {
         }
         boolean isNews = wasBroken || isNew || !latest.has(id, price, sourceNs);
         long timeNs = latest.date(id, price, sourceNs, isLatest);
-
         if (price == standing) {
             // A late copy may only be passing through this price, on its way to others that the journal has had.
             latest.unproven.set(id, wasUnproven && isLate);
         } else if (isNews && price == latest.price(id)) {
-            boolean isOwn = ownFeedOf(id).equals(message.feed());
             boolean isFirstWord = (isNew || (wasBroken && message.image())) && sourceNs <= standingNs;
             boolean wins = table.wouldStand(id, price, timeNs);
             boolean isIgnored = !isLate && (isFirstWord || corrects) && table.isJournaled(id, price, timeNs);
@@ -115,13 +123,13 @@ final class Ties {
                 // Between two feeds the higher price wins, so only one that loses raises a question.
                 isWithheld = isIgnored && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs));
             } else {
-                boolean follows = hadStanding && !wasBroken && !(wasUnproven && isLate);
+                boolean follows = hadStanding && !wasBroken && !(wasUnproven && mayBeBehind);
                 boolean mayBeOld = wasBroken || (wasUnproven && !follows) || feed.mayBeFromACache(sourceNs);
                 isWithheld = isIgnored
                         || isFirstWord
                         || (wins
                                 && (isFarBehind(message.feed(), feed)
-                                        || (isLate && !follows)
+                                        || (mayBeBehind && !follows)
                                         || (mayBeOld && hasReturned(feed, id))));
             }
             if (isWithheld) {
@@ -129,20 +137,64 @@ final class Ties {
                 latest.unproven.set(id, wins || isUnseen);
                 feed.disagreements.withhold(id, sourceNs, isUnseen);
             } else if (!wins && isOwn) {
-                feed.disagreements.watch(id);
+ feed.disagreements.lost(id);
             }
         }
         // Dated just before the standing mark, the tick still names its instrument and replaces nothing.
         return latest.unproven.get(id) ? Math.clamp(standingNs - 1, 0, timeNs) : timeNs;
     }
 
+    /**
+     * Whether only its date makes the copy's last tick lose to the standing one. Within a coarse time that is still the present one,
+     * copies that get different selections of the ticks count different dates, so a copy that is up to date goes on from the standing tick.
+     */
+    private boolean isOutcounted(LocalFeed feed, int id, long sourceNs) {
+        long standing = table.standingQuote(id);
+        long standingNs = table.standingTimeNs(id);
+        return feed.isInSequence()
+                && feed.isPresent(sourceNs)
+                && sourceNs <= standingNs
+                && Tick.supersedes(standingNs, standing, feed.latest.timeNs(id), feed.latest.price(id))
+                && (feed.latest.has(id, standing, standingNs) || !hasAFeed(id, standing, standingNs));
+    }
+
+    /** Puts an epoch's marks in the table, and notes those that a copy disagrees with. */
+    void apply(Epoch epoch) {
+        table.setJournaled(epoch.marks(), id -> tiedByEpoch(id, epoch.timeNs()));
+        contestDropped();
+    }
+
     /** An epoch has brought another price for the time of a copy's latest tick. */
-    void tiedByEpoch(int id) {
+    private void tiedByEpoch(int id, long epochNs) {
         LocalFeed feed = catalogue.isDefined(id) ? feeds.get(ownFeedOf(id)) : null;
-        // Otherwise the copy has merely yet to get the journal's tick, or has lost it, as it may lose any.
-        if (feed != null && isOutranked(feed, id) && (feed.isFromImage(id) || hasSeenTheJournalsCorrected(feed, id))) {
-            feed.disagreements.watch(id);
+        if (feed != null && isOffering(feed, id) && (feed.latest.unproven.get(id) || (isSlow(feed) && isFarBehind(ownFeedOf(id), feed)))) {
+            // Had the epoch come first, the tick would have been withheld.
+            table.withdraw(id);
+            feed.latest.unproven.set(id);
+            feed.disagreements.withhold(id, feed.latest.firstNs(id), feed.isFromImage(id));
         }
+        // Otherwise the copy has merely yet to get the journal's tick, or has lost it, as it may lose any.
+        if (feed != null && !feed.latest.isFromBeforeBreak(id) && isOutranked(feed, id) && (feed.isFromImage(id) || hasSeenTheJournalsCorrected(feed, id))) {
+            if (feed.reachedNs() >= epochNs + time.bounds().feedClockErrorNs()) {
+                feed.disagreements.lost(id);
+            } else {
+                feed.disagreements.watch(id);
+            }
+        }
+    }
+
+    /** A copy that has another price than the journal's must not name a dropped instrument while that waits to be judged. */
+    private void contestDropped() {
+        feeds.forEach((name, feed) -> {
+            if (!feed.disagreements.isEmpty() && mentions.isAnyAwaited()) {
+                BitSet contested = new BitSet();
+                feed.disagreements
+                        .all()
+                        .filter(id -> mentions.isAwaited(id) && isOutranked(feed, id) && !hasAFeedTheJournals(id))
+                        .forEach(contested::set);
+                mentions.contest(name, contested);
+            }
+        });
     }
 
     /** The ledger dates a lowered price later, so it may have overtaken a correction that was on its way. */
@@ -176,13 +228,18 @@ final class Ties {
         }
         BitSet due = open.takeOverdue(feed.reachedNs(), time.bounds().latestAdmissibleNs(nowNs));
         if (!isLate(name, feed)) {
-            open.withheld().filter(table::isOfferJournaled).forEach(due::set);
+            open.ticked().filter(table::isOfferJournaled).forEach(due::set);
         }
         Marks.Builder asked = new Marks.Builder(1);
         BitSet outdated = new BitSet();
         BitSet unseen = new BitSet();
         BitSet contested = new BitSet();
         for (int id = due.nextSetBit(0); id >= 0; id = due.nextSetBit(id + 1)) {
+            if (!table.isOfferJournaled(id) && feed.latest.isCorrectedBy(id, table.standingQuote(id), table.standingTimeNs(id))) {
+                // The journal has yet to get the price that this copy disagrees with.
+                open.watch(id);
+                continue;
+            }
             if (isOutranked(feed, id)) {
                 if (open.isWithheld(id) || hasSeenTheJournalsCorrected(feed, id)) {
                     long price = feed.latest.price(id);
@@ -198,7 +255,7 @@ final class Ties {
                     contested.set(id, !hasAFeedTheJournals(id));
                 }
             }
-            open.remove(id);
+open.remove(id);
         }
         mentions.contest(name, contested);
         if (asked.size() > 0) {
@@ -208,7 +265,8 @@ final class Ties {
 
     /** Of the disputed ticks that no site takes for old, passes on those seen to be corrections, and doubts the others' marks. */
     private void settle(Disputes.Dispute dispute) {
-        LocalFeed feed = feeds.get(dispute.question().feed());
+        String name = dispute.question().feed();
+        LocalFeed feed = feeds.get(name);
         Marks ticks = dispute.question().ticks();
         BitSet unproven = new BitSet();
         for (int row = 0; feed != null && row < ticks.size(); row++) {
@@ -222,16 +280,22 @@ final class Ties {
                     || (isAsAsked ? dispute.outdated() : feed.latest.unproven).get(id)) {
                 continue;
             }
-            if (dispute.unseen().get(id) && isAsAsked) {
+            if (!mentions.isNamedBy(name, id)) {
+                // An image has left the instrument out since, so this copy no longer follows it.
+                unproven.set(id);
+            } else if (dispute.unseen().get(id) && isAsAsked) {
                 unproven.set(id);
                 doubts.add(id);
+            } else if (isFarBehind(name, feed) || (isLate(name, feed) && (isSlow(feed) || !isAsAsked))) {
+                // The copy has fallen behind since it asked, so the journal's price may be the later one by now.
+                feed.disagreements.withhold(id, ticks.timeNs(row), dispute.unseen().get(id) || feed.disagreements.isUnseen(id));
             } else {
                 long sourceNs = Math.min(ticks.timeNs(row), journaledNs);
                 feed.latest.follow(id, sourceNs, table.journaledQuote(id), journaledNs);
-                upheld.pass(id, price, feed.latest.date(id, price, sourceNs, true));
+                upheld.pass(id, price, feed.latest.date(id, price, feed.latest.sourceNs(id), true));
             }
         }
-        mentions.contest(dispute.question().feed(), unproven);
+        mentions.contest(name, unproven);
     }
 
     /**
@@ -269,6 +333,17 @@ final class Ties {
     private boolean isFarBehind(String name, LocalFeed feed) {
         Integer bit = catalogue.feeds().get(name);
         return feed.isReplaying() || (bit != null && journaled.covers(bit, feed.reachedNs() + Coverage.MOST_BEHIND_NS));
+    }
+
+    /** Whether a price of this copy's, for the time of the journal's mark, is waiting to replace that. */
+    private boolean isOffering(LocalFeed feed, int id) {
+        long offered = table.standingQuote(id);
+        return table.mayWithdraw(id) && Corrections.mayTie(table.standingTimeNs(id), table.journaledTimeNs(id))
+                && (feed.latest.has(id, offered, table.standingTimeNs(id)) || feed.latest.cameBefore(id, offered));
+    }
+
+    private boolean isSlow(LocalFeed feed) {
+        return time.bounds().isSlow(feed.reachedNs(), feed.advancedAtNs());
     }
 
     private String ownFeedOf(int id) {

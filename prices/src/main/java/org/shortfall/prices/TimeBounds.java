@@ -38,6 +38,11 @@ record TimeBounds(long earlyOffsetNs, long lateOffsetNs, long feedClockErrorNs, 
         return Math.max(0, Math.max(bySourceTimeNs, nowNs - watermark.heardAtNs()));
     }
 
+    /** Whether a copy of a feed that reached this source time at that monotonic time may be far behind another. */
+    boolean isSlow(long reachedNs, long atNs) {
+        return earlyNs(atNs) - reachedNs >= Coverage.MOST_BEHIND_NS;
+    }
+
     boolean isFresh(Watermark watermark, long nowNs) {
         return ageNs(watermark, nowNs, 0) <= Timing.FRESH_NS;
     }

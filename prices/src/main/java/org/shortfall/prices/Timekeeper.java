@@ -26,6 +26,7 @@ final class Timekeeper {
     private final @Nullable PeerClock[] peers;
     private long pingedAtNs;
     private long busyAtNs;
+    private long pingingOftenSinceNs;
     private boolean checked;
     private boolean hasHeardReplica;
 
@@ -44,6 +45,7 @@ final class Timekeeper {
         peers = new PeerClock[options.members()];
         busyAtNs = clock.monotonicNs();
         pingedAtNs = busyAtNs - PING_EVERY_NS;
+        pingingOftenSinceNs = busyAtNs;
         checked = options.members() == 1;
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
         agreed = new AgreedClock(clock, own.anchorNs(), checked);
@@ -116,6 +118,7 @@ final class Timekeeper {
 
     private void pingIfDue(long nowNs) {
         if (nowNs - pingedAtNs >= (nowNs - busyAtNs < IDLE_AFTER_NS ? PING_EVERY_NS : IDLE_PING_EVERY_NS)) {
+            pingingOftenSinceNs = nowNs - pingedAtNs > 2 * PING_EVERY_NS ? nowNs : pingingOftenSinceNs;
             pingedAtNs = nowNs;
             byte[] ping = new Ping(options.bootId(), nowNs).encode();
             for (int peer = 0; peer < peers.length; peer++) {
@@ -182,6 +185,14 @@ final class Timekeeper {
             }
         }
         return local;
+    }
+
+    /** Whether the peer has left every ping of this long unanswered. A node that was idle or paused has not asked enough to tell. */
+    boolean isSilent(int peer, long forNs, long nowNs) {
+        PeerClock known = peers[peer];
+        return nowNs - pingedAtNs <= 2 * PING_EVERY_NS
+                && nowNs - pingingOftenSinceNs >= forNs
+                && (known == null || !known.wasHeardSince(nowNs - forNs));
     }
 
     /** Null until the peer has answered. */

@@ -33,6 +33,11 @@ final class Watermarks {
         return improves;
     }
 
+    @Nullable
+    Watermark of(int feed) {
+        return byFeed[feed];
+    }
+
     boolean covers(int feed, long timeNs) {
         Watermark watermark = byFeed[feed];
         return watermark != null && timeNs <= watermark.timeNs();

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import static org.shortfall.prices.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.shortfall.prices.Durations.MS;
@@ -15,7 +16,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -38,18 +38,44 @@ class AnyCopyTest {
     private FakeShard shard;
     private SplittableRandom random;
     private boolean isQuiet;
+    private boolean isCoarse;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
+        return LongStream.rangeClosed(Long.getLong("from", 1), Long.getLong("seeds", 40));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(long seed) {
         open(seed);
+        play(() -> copies.get(random.nextInt(3)).misbehave());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWhenNodesFailAndMessagesAreLostToo(long seed) {
+        open(seed);
+        shard.messageLoss = 0.01;
+        play(() -> {
+            switch (random.nextInt(8)) {
+                case 0 -> shard.elect(random.nextInt(3), random.nextInt(120));
+                case 1 -> shard.restart(shard.site(random.nextInt(3)));
+                default -> copies.get(random.nextInt(3)).misbehave();
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(long seed) {
+        isCoarse = true;
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
+    }
+
+    private void play(Runnable someFault) {
         for (int fault = 0; fault < 20; fault++) {
-            copies.get(random.nextInt(3)).misbehave();
-            shard.time.runMs(random.nextInt(400));
+            someFault.run();
+shard.time.runMs(random.nextInt(400));
         }
 
         isQuiet = true;
@@ -76,12 +102,21 @@ class AnyCopyTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {436, 825, 875, 1637, 1685})
+    void soItIsWhenAnImageCrossesALateCopysTick(long seed) {
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a copy that is 250 ms late wins a tie with a returning copy's image that has yet to be journaled",
-            withExceptions = AssertionError.class)
-    void soItIsWhenAnImageCrossesALateCopysTick() {
-        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(436);
+    void soItIsWhenACopyWhoseCorrectionHasLostBecomesTheBest() {
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(727);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1479, 1958})
+    void soItIsWhenAWatermarkOvertakesTheReportOfWhatItLacks(long seed) {
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }
 
     private void open(long seed) {
@@ -109,9 +144,7 @@ class AnyCopyTest {
     private void trade() {
         if (!isQuiet && random.nextInt(4) == 0) {
             int id = (int) (INSTRUMENTS * Math.pow(random.nextDouble(), 4));
-            print(
-                    id,
-                    random.nextBoolean()
+            print(id, isCoarse ? shard.time.nowNs / SECOND * SECOND : random.nextBoolean()
                             ? shard.time.nowNs
                             : byInstrument.get(id).getLast().timeNs);
         }
@@ -200,7 +233,7 @@ class AnyCopyTest {
             for (; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {
                 Print print = prints.get(next);
                 Print last = latest.get(print.id);
-                long timeNs = conflates
+                long timeNs = conflates && !isCoarse
                         ? corrections.date(print.id, print.price, print.timeNs, last.price, last.timeNs)
                         : print.timeNs;
                 latest.put(print.id, new Print(print.id, print.price, timeNs, print.publishedNs));
@@ -214,8 +247,7 @@ class AnyCopyTest {
                     0,
                     true,
                     reachedNs,
-                    columns(owesImage ? latest.values() : news),
-                    conflates);
+                    columns(owesImage ? latest.values() : news), conflates && !isCoarse);
             if (!owesImage && !news.isEmpty()) {
                 sent.add(message);
             }

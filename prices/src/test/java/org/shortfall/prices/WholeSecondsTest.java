@@ -1,5 +1,8 @@
 package org.shortfall.prices;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.prices.Durations.MS;
 import static org.shortfall.prices.Durations.SECOND;
@@ -13,9 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -27,17 +28,19 @@ class WholeSecondsTest {
 
     private record Print(int id, long price, long publishedNs) {}
 
-    private final FakeShard shard = new FakeShard(1);
-    private final SplittableRandom random = new SplittableRandom(1);
+    private FakeShard shard;
+    private SplittableRandom random;
     private final List<Print> prints = new ArrayList<>();
     private final List<List<Print>> byInstrument = new ArrayList<>();
     private final List<Copy> copies = new ArrayList<>();
     private boolean isTrading = true;
     private int staleReads;
     private int wrongReads;
+    private int lateReads;
 
-    @BeforeEach
-    void startTrading() {
+    private void startTrading(long seed) {
+        shard = new FakeShard(seed);
+        random = new SplittableRandom(seed);
         for (int id = 0; id < INSTRUMENTS; id++) {
             shard.define(id, FakeFeed.stock("S" + id, "main"), 0);
             byInstrument.add(new ArrayList<>());
@@ -57,11 +60,13 @@ class WholeSecondsTest {
 
     @Test
     void steadyCopiesKeepItFresh() {
+        startTrading(1);
         assertFreshAndRightFor(4_000);
     }
 
     @Test
     void laterCopiesKeepItFreshWhenTheEarliestSiteGoesDark() {
+        startTrading(1);
         copies.get(B).lagNs = 40 * MS;
         copies.get(C).lagNs = 40 * MS;
         shard.time.runMs(3_500);
@@ -73,6 +78,7 @@ class WholeSecondsTest {
 
     @Test
     void anImageInSequenceMayGoBackToAnEarlierPriceOfThePresentSecond() {
+        startTrading(1);
         isTrading = false;
         shard.time.runMs(100);
         print(0, 90);
@@ -88,23 +94,41 @@ class WholeSecondsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a copy that is behind another, and not behind the journal's watermark, disputes the other's prices",
-            withExceptions = AssertionError.class)
     void copiesThatOvertakeEachOtherKeepItFresh() {
+        startTrading(1);
         shard.time.every(50 * MS, () -> copies.forEach(copy -> copy.lagNs = random.nextLong(50) * MS));
         assertFreshAndRightFor(8_000);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "sites date different selections of the ticks differently, and each dispute waits for the dark one",
-            withExceptions = AssertionError.class)
     void handlersThatConflateWithoutDatingKeepItFreshWithASiteDark() {
+        startTrading(1);
         copies.forEach(copy -> copy.conflates = true);
         shard.site(C).dark = true;
         assertFreshAndRightFor(4_000);
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(Long.getLong("from", 0), Long.getLong("seeds", 32));
+    }
+
+    /** The seed's lowest bits choose the conditions, so that a few seeds cover every combination. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoesAnyMixtureOfThoseWithACopyThatDies(long seed) {
+        startTrading(seed);
+        copies.forEach(copy -> copy.conflates = (seed & 1) != 0);
+        if ((seed & 2) != 0) {
+            shard.time.every(50 * MS, () -> copies.forEach(copy -> copy.lagNs = random.nextLong(50) * MS));
+        }
+        shard.site((seed & 8) != 0 ? B : C).dark = (seed & 4) != 0;
+        if ((seed & 16) != 0) {
+            shard.time.after(random.nextLong(3_000) * MS, () -> copies.get(random.nextInt(3)).isDead = true);
+        }
+        shard.time.runMs(4_000);
+        assertThat(wrongReads).as("fresh reads of an old price").isZero();
+        // One instrument may be dropped for a moment, but never the feed.
+        assertThat(lateReads).as("reads with a late feed").isZero();
     }
 
     private void loseTheLeadersSite() {
@@ -126,6 +150,7 @@ class WholeSecondsTest {
 
     /** Most of these ticks are late ones, which a read waits for, so those don't count as stale. */
     private void read(FakeSite site) {
+ lateReads += !site.dark && site.ageMs(0) > Limits.FRESH_MS ? 1 : 0;
         for (int id = 0; id < INSTRUMENTS && !site.dark; id++) {
             if (site.unmentioned.get(id) || site.ageMs(0) > Limits.FRESH_MS) {
                 staleReads++;
@@ -154,6 +179,7 @@ class WholeSecondsTest {
         private int next;
         private int skipped;
         private boolean conflates;
+        private boolean isDead;
 
         /** The first message that covers so many prints is an image. */
         private int imageFrom;
@@ -165,6 +191,9 @@ class WholeSecondsTest {
         }
 
         private void send() {
+ if (isDead) {
+ return;
+ }
             reachedNs = Math.max(reachedNs, shard.time.nowNs - lagNs);
             List<Print> news = new ArrayList<>();
             for (; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {

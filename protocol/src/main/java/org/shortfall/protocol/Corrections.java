@@ -46,7 +46,8 @@ public final class Corrections {
         return lastNs + 1;
     }
 
-    private long sourceNs(int instrument, long datedNs) {
+    /** The source time of the instrument's latest tick, which has this date. */
+    public long sourceNs(int instrument, long datedNs) {
         Corrected last = latest.get(instrument);
         return last != null && last.datedNs == datedNs ? last.sourceNs : datedNs;
     }

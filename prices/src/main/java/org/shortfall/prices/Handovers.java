@@ -1,0 +1,70 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.Mentions;
+import org.shortfall.protocol.Watermark;
+
+/**
+ * Guards the moment at which a prompt copy of a feed takes over from a slow one at another site. Until both sites have seen that
+ * in the journal, the slow copy's price can win a tie with the prompt one's, and would pass as fresh under the new watermark. So
+ * the leader drops the instruments that have had two prices for one time, and a copy that agrees with the journal names them again.
+ */
+final class Handovers {
+    private record Supply(Watermark watermark, boolean isOwn, long guardedUntilNs) {}
+
+    private final DeskState desk;
+    private final @Nullable Supply[] byFeed = new Supply[Limits.MAX_FEEDS];
+
+    Handovers(DeskState desk) {
+        this.desk = desk;
+    }
+
+    /**
+     * What must be dropped no later than these watermarks are journaled.
+     *
+     * @param own this site's watermarks
+     */
+    List<Mentions> dropsFor(List<Watermark> claimed, List<Watermark> own, long nowNs) {
+        List<Mentions> drops = new ArrayList<>(0);
+        for (Watermark each : claimed) {
+            Supply last = lastSupply(each.feed(), nowNs);
+            long guardedUntilNs = last == null ? nowNs : last.guardedUntilNs;
+            if (last == null || !each.equals(last.watermark)) {
+                boolean isOwn = own.contains(each);
+                if (last != null
+                        && !(isOwn && last.isOwn)
+                        && each.timeNs() - last.watermark.timeNs() >= Coverage.MOST_BEHIND_NS
+                        && desk.time.bounds().isSlow(last.watermark.timeNs(), last.watermark.heardAtNs())) {
+                    guardedUntilNs = nowNs + Timing.FRESH_NS;
+                }
+                byFeed[each.feed()] = new Supply(each, isOwn, guardedUntilNs);
+            }
+            if (nowNs - guardedUntilNs < 0) {
+                addTied(drops, each.feed());
+            }
+        }
+        return drops;
+    }
+
+    /** The journal's is the later one if another site has led since. */
+    private @Nullable Supply lastSupply(int feed, long nowNs) {
+        Supply last = byFeed[feed];
+        Watermark journaled = desk.journaled.of(feed);
+        return journaled != null && (last == null || journaled.timeNs() > last.watermark.timeNs())
+                ? new Supply(journaled, false, nowNs)
+                : last;
+    }
+
+    private void addTied(List<Mentions> drops, int feed) {
+        BitSet tied = desk.mentions.namedAmong(desk.table.recentTies.all(), feed);
+        desk.table.recentTies.remove(tied);
+        if (!tied.isEmpty()) {
+            drops.add(new Mentions(desk.catalogue.assignments.name(feed), tied.stream().boxed().toList()));
+        }
+    }
+}
