@@ -34,6 +34,10 @@ public final class AgreedClock implements Clock {
         return monotonicNs + vote.offsetNs;
     }
 
+    boolean isSettled() {
+ return vote.isSettled;
+ }
+
     /** Empty while this node has heard no peer's clock, or only one, which differs from its own. */
     public OptionalLong settledNs() {
         Vote latest = vote;

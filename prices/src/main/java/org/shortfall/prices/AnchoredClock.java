@@ -61,6 +61,11 @@ final class AnchoredClock {
         return everProvedNs.get();
     }
 
+    /** Every clock of the shard has shown at least this offset. That counts like a watermark that has proved it. */
+    void allShowed(long offsetNs) {
+        everProvedNs.accumulateAndGet(offsetNs, Math::max);
+    }
+
     void feedReached(long watermarkNs, long nowNs) {
         everProvedNs.accumulateAndGet(watermarkNs - nowNs, Math::max);
         provedNs = Math.max(provedNs, watermarkNs - nowNs);

@@ -32,7 +32,7 @@ final class Coverage {
 
     private final DeskState desk;
     private final Relays relays;
-    private final Handovers handovers;
+    final Handovers handovers;
     private final List<Introduction> introductions = new ArrayList<>();
     private final List<Waiting> waiting = new ArrayList<>();
 

@@ -23,6 +23,7 @@ final class EpochCutter {
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
     private final DoubtedPrices doubts;
+    private final FeedAssignments assignments;
     private final Watermarks proposed;
     private final Watermarks journaled;
 
@@ -39,6 +40,7 @@ final class EpochCutter {
         journaled = desk.journaled;
         mentions = desk.mentions;
         doubts = desk.doubts;
+ assignments = desk.catalogue.assignments;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -58,8 +60,10 @@ final class EpochCutter {
         }
         datesLastPlausibleAtNs = nowNs;
         List<Watermark> advanced = new ArrayList<>();
+        // A node of release 0.5.0 knows of no doubts, so only its feed's age can make it stale.
+        long held = output.peersReadVersion6() ? 0 : doubts.feeds(assignments);
         for (Watermark watermark : vouched) {
-            if (proposed.offer(watermark, nowNs)) {
+            if (!watermark.isAmong(held) && proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }
@@ -114,6 +118,6 @@ final class EpochCutter {
         pacer.proposed(nowNs);
         output.propose(
                 term,
-                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks, watermarks, named, drops, doubts.takeDue(nowNs)));
+                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks, watermarks, named, drops, output.peersReadVersion6() ? doubts.takeDue(nowNs) : Marks.NONE));
     }
 }

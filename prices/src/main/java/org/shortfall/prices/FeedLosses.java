@@ -3,7 +3,6 @@ package org.shortfall.prices;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -41,18 +40,15 @@ final class FeedLosses {
     private boolean isLossy;
     private boolean hasBegunAgain;
     private long lossyAtNs;
-    private List<Sample> firstLosses = List.of();
-
-    /** The losses went on after the first lost instruments had ticked again, so such ticks are no sign of a mended line. */
-    private boolean isIntermittent;
+    
 
     boolean isLossy() {
         return isLossy;
     }
 
-    /** With no whole copy to bring the ticks that this one loses, nothing can show that intermittent losses have ended. */
+    /** With no whole copy to bring the ticks that this one loses, nothing can show that its losses have ended. */
     void wasUncompared(long nowNs) {
-        lossyAtNs = isIntermittent && !hasBegunAgain ? nowNs - 1 : lossyAtNs;
+        lossyAtNs = hasBegunAgain ? lossyAtNs : nowNs - 1;
     }
 
     /** The copy's sender has restarted, which is how an operator says that its line is mended. */
@@ -73,17 +69,11 @@ final class FeedLosses {
      * @param coveredNs the copy claims to have every tick up to this source time
      */
     void review(long coveredNs, Predicate<Sample> isLacking, long nowNs) {
-        boolean wasLossy = isLossy;
         while (!waiting.isEmpty() && waiting.element().isDueBy(coveredNs)) {
             Sample sample = waiting.remove();
             count(sample, isLacking.test(sample), nowNs);
         }
-        if (isLossy && lossyAtNs == nowNs) {
-            firstLosses = wasLossy
-                    ? firstLosses
-                    : latestLosses.reversed().stream().limit(LOSSY_FROM).toList();
-            isIntermittent = !areMostLacking(firstLosses, isLacking);
-        } else if (isLossy && nowNs - lossyAtNs >= WHOLE_FOR_NS) {
+        if (isLossy && nowNs - lossyAtNs >= WHOLE_FOR_NS) {
             isLossy = areMostLacking(latestLosses, isLacking);
         }
     }

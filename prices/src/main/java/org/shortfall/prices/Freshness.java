@@ -149,6 +149,24 @@ public final class Freshness {
                 && (latest.epoch < 0 || nowNs - latest.appliedAtNs > Timing.FRESH_NS);
     }
 
+    /**
+     * Whether it may be later than the journal's time by more than an answer may be old. Either the only two clocks differ, or all
+     * have gone back from a time that this node has seen.
+     */
+    public boolean isTimeInDoubt(long nowNs) {
+        return latestPlausibleNs(nowNs) - time.bounds().earlyNs(nowNs) > Timing.FRESH_NS;
+    }
+
+    /** Whether something that only an epoch can journal is due, if the later of two such times is the right one. */
+    public boolean mayBeDueUnseen(long nowNs) {
+        return isTimeInDoubt(nowNs) && needed.timeNs < latestPlausibleNs(nowNs) - Timing.FRESH_NS;
+    }
+
+    private long latestPlausibleNs(long nowNs) {
+        TimeBounds bounds = time.bounds();
+        return Math.max(time.provedNs(nowNs), time.agreed().isSettled() ? bounds.earlyNs(nowNs) : bounds.lateNs(nowNs));
+    }
+
     /** Makes this node's answers on these feeds stale, for doubts that the peers of an older release can't be told of. */
     void distrust(long feeds) {
         distrustedFeeds = feeds;

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import org.shortfall.protocol.Marks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,8 +21,27 @@ final class Handovers {
     private final DeskState desk;
     private final @Nullable Supply[] byFeed = new Supply[Limits.MAX_FEEDS];
 
+    private final BitSet crossed = new BitSet();
+
     Handovers(DeskState desk) {
         this.desk = desk;
+    }
+
+    /**
+     * One instrument is handed over when a prompt copy names what only a slow one had. That shows as a tie between a relayed price
+     * and the standing one, for a time that is well past, which the slow copy wins. Call this before the marks are offered.
+     */
+    void noteCrossings(int peer, Marks relayed, long nowNs) {
+        for (int row = 0; row < relayed.size(); row++) {
+            int id = relayed.instrument(row);
+            if (desk.mentions.wasLatelyAwaited(id)
+                    && desk.table.ties(id, relayed.price(row), relayed.timeNs(row))
+                    && desk.time.bounds().isSlow(LocalFeed.endOf(relayed.timeNs(row)), nowNs)
+ && desk.omissions.isSlowAt(desk.table.wouldStand(id, relayed.price(row), relayed.timeNs(row)) ? peer : desk.options.self(), desk.catalogue.assignments.feedOf(id))) {
+                crossed.set(id);
+                desk.mentions.bar(id);
+            }
+        }
     }
 
     /**
@@ -45,9 +65,15 @@ final class Handovers {
                 byFeed[each.feed()] = new Supply(each, isOwn, guardedUntilNs);
             }
             if (nowNs - guardedUntilNs < 0) {
-                addTied(drops, each.feed());
+                BitSet tied = desk.mentions.namedAmong(desk.table.recentTies.all(), each.feed());
+                desk.table.recentTies.remove(tied);
+                crossed.or(tied);
+            }
+            if (!crossed.isEmpty()) {
+                addCrossed(drops, each.feed());
             }
         }
+        crossed.clear();
         return drops;
     }
 
@@ -60,9 +86,8 @@ final class Handovers {
                 : last;
     }
 
-    private void addTied(List<Mentions> drops, int feed) {
-        BitSet tied = desk.mentions.namedAmong(desk.table.recentTies.all(), feed);
-        desk.table.recentTies.remove(tied);
+    private void addCrossed(List<Mentions> drops, int feed) {
+        BitSet tied = desk.catalogue.assignments.among(crossed, feed);
         if (!tied.isEmpty()) {
             drops.add(new Mentions(desk.catalogue.assignments.name(feed), tied.stream().boxed().toList()));
         }

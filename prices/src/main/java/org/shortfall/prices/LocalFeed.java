@@ -141,8 +141,8 @@ final class LocalFeed {
         return messageWatermarkNs;
     }
 
-    long advancedAtNs() {
-        return advancedAtNs;
+    boolean isSlow(TimeBounds bounds) {
+ return bounds.isSlow(messageWatermarkNs, advancedAtNs);
     }
 
     boolean isReplaying() {
@@ -168,7 +168,7 @@ final class LocalFeed {
     }
 
     /** The end of the longest period, of a power of ten up to a second, that this date may stand for. */
-    private static long endOf(long timeNs) {
+    static long endOf(long timeNs) {
         long periodNs = Durations.SECOND;
         while (periodNs > 1 && !Corrections.mayDate(timeNs - timeNs % periodNs, timeNs)) {
             periodNs /= 10;

@@ -25,7 +25,9 @@ final class MarkTable {
 
     final InstrumentRows rows = new InstrumentRows();
     final ReplacedMarks replaced = new ReplacedMarks(rows);
-    final RecentTies recentTies = new RecentTies();
+    
+    /** Two prices for one time were offered. */
+    final RecentIds recentTies = new RecentIds();
 
     /** The offered mark supersedes the journal's. For any other instrument, the journal reflects every tick ever offered. */
     private final IdSet unjournaled = new IdSet();
@@ -93,6 +95,11 @@ final class MarkTable {
 
     long standingTimeNs(int id) {
         return Math.max(journaledTimeNs(id), rows.get(id, TIME));
+    }
+
+    /** Whether this is another price for the time of the standing mark. */
+    boolean ties(int id, long price, long timeNs) {
+        return Corrections.mayTie(timeNs, standingTimeNs(id)) && price != standingQuote(id);
     }
 
     boolean wouldStand(int id, long price, long timeNs) {
@@ -173,7 +180,7 @@ final class MarkTable {
     }
 
     private void offer(int id, long price, long timeNs) {
-        if (Corrections.mayTie(timeNs, standingTimeNs(id)) && price != standingQuote(id)) {
+        if (ties(id, price, timeNs)) {
             recentTies.add(id);
         }
         if (Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE))) {

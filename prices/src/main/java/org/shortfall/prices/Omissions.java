@@ -28,6 +28,7 @@ final class Omissions {
     private Omitted own = new Omitted(0, new BitSet());
     private long reviewedAtNs;
     private long lateFeeds;
+ private long slowFeeds;
     private long lackingFeeds;
     private long suppliedFeeds;
 
@@ -74,6 +75,12 @@ final class Omissions {
         Heard heard = byPeer.get(site);
         Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
         return omitted == null ? new BitSet() : desk.mentions.namedAmong(omitted.instruments(), feed);
+    }
+
+    /** Whether a site's copy is known to be far behind. A peer says so while it may be the only one to price some instrument. */
+    boolean isSlowAt(int site, int feed) {
+        Heard heard = byPeer.get(site);
+        return site == desk.options.self() ? (slowFeeds & 1L << feed) != 0 : heard != null && !heard.omitted.isLive(feed);
     }
 
     /** Whether every site has reported, and no live copy has any of these. */
@@ -123,11 +130,8 @@ final class Omissions {
         reviewOwn(nowNs);
         BitSet anywhere = (BitSet) own.instruments().clone();
         byPeer.values().forEach(heard -> anywhere.or(heard.omitted.instruments()));
-        if (wasLacking || !anywhere.isEmpty()) {
-            byte[] message = own.encode();
-            IntStream.range(0, desk.options.members())
-                    .filter(peer -> peer != desk.options.self())
-                    .forEach(peer -> desk.output.send(peer, message));
+        if (wasLacking || ((slowFeeds & lateFeeds) != 0 && desk.mentions.isAnyAwaited()) || !anywhere.isEmpty()) {
+            desk.sendToPeers(own);
         }
         suppliedFeeds = 0;
         if (!anywhere.isEmpty() && byPeer.containsKey(desk.leader())) {
@@ -142,6 +146,7 @@ final class Omissions {
         long liveFeeds = 0;
         long unsettledFeeds = intake.unsettledFeeds();
         lateFeeds = 0;
+ slowFeeds = 0;
         lackingFeeds = 0;
         newlyLackingFeeds = 0;
         atReportBefore = atLatestReport;
@@ -153,6 +158,9 @@ final class Omissions {
                 continue;
             }
             int bit = feed.getValue();
+ if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
+ slowFeeds |= 1L << bit;
+ }
             if (desk.journaled.covers(bit, local.watermarkNs() + Coverage.MOST_BEHIND_NS)) {
                 lateFeeds |= 1L << bit;
             } else if (local.isLive(nowNs)) {

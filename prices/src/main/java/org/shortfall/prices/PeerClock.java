@@ -65,6 +65,11 @@ final class PeerClock {
         return earliestNs <= ownOffsetNs && ownOffsetNs <= latestNs ? ownOffsetNs : latestNs;
     }
 
+    /** The earliest that the peer's anchor could be, as an offset from this process's monotonic clock, or its own if they may agree. */
+    long earliestAnchorNs(long ownNs) {
+        return vote(ownNs, latest.anchorNs()) == ownNs ? ownNs : latest.anchorNs() - mostOffsetNs;
+    }
+
     /** How far the two clocks may have moved apart since the peer was last heard. */
     long driftNs(long nowNs) {
         return (nowNs - heardAtNs) / DRIFT_DIVISOR;

@@ -343,7 +343,7 @@ open.remove(id);
     }
 
     private boolean isSlow(LocalFeed feed) {
-        return time.bounds().isSlow(feed.reachedNs(), feed.advancedAtNs());
+        return feed.isSlow(time.bounds());
     }
 
     private String ownFeedOf(int id) {

@@ -30,6 +30,11 @@ final class Timekeeper {
     private boolean checked;
     private boolean hasHeardReplica;
 
+    /** How many clocks this process has yet to hear, and the earliest of the others as each was first heard. */
+    private int unheard;
+
+    private long earliestFirstNs = Long.MAX_VALUE;
+
     /** A time that is known to have come, or zero: the last that the clocks agreed on, or a later one of the journal. */
     private long passedNs;
 
@@ -47,8 +52,10 @@ final class Timekeeper {
         pingedAtNs = busyAtNs - PING_EVERY_NS;
         pingingOftenSinceNs = busyAtNs;
         checked = options.members() == 1;
+ unheard = options.members();
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
         agreed = new AgreedClock(clock, own.anchorNs(), checked);
+ heardFirst(own.anchorNs());
     }
 
     AgreedClock agreed() {
@@ -60,7 +67,7 @@ final class Timekeeper {
         return bounds;
     }
 
-    /** Any thread may call this. A feed has shown that it is this late by now, wherever the clocks have been stepped since. */
+    /** Any thread may call this. A feed, or every clock at once, has shown that it is this late by now, wherever the clocks have been stepped since. */
     long provedNs(long nowNs) {
         return nowNs + own.everProvedNs();
     }
@@ -163,7 +170,11 @@ final class Timekeeper {
         if (known != null && known.latest().boot() == pong.boot()) {
             known.refine(pong, nowNs);
         } else {
-            peers[peer] = new PeerClock(pong, nowNs);
+            PeerClock first = new PeerClock(pong, nowNs);
+            peers[peer] = first;
+            if (known == null && !isWitness) {
+                heardFirst(first.earliestAnchorNs(own.anchorNs()));
+            }
         }
         if (!isWitness) {
             hasHeardReplica = true;
@@ -171,6 +182,17 @@ final class Timekeeper {
         }
         checked = true;
         vote(nowNs);
+    }
+
+    /**
+     * If all clocks go back from where they stood at this node's start, that is a fault beside a late feed or a correction beside a
+     * prompt one, and nothing tells which. So ages keep counting from the old time, until an operator restarts the node.
+     */
+    private void heardFirst(long offsetNs) {
+        earliestFirstNs = Math.min(Math.min(earliestFirstNs, own.anchorNs()), offsetNs);
+        if (--unheard == 0) {
+            own.allShowed(earliestFirstNs);
+        }
     }
 
     /** The watermarks with local stamps, or none if they were stamped by a process that has not answered a ping. */

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.shortfall.prices.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -103,7 +104,7 @@ shard.time.runMs(random.nextInt(400));
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {436, 825, 875, 1637, 1685})
+    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069})
     void soItIsWhenAnImageCrossesALateCopysTick(long seed) {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }

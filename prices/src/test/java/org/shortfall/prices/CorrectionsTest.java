@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -106,14 +105,18 @@ class CorrectionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "peers that may run 0.5.0 can't be told of the doubt",
-            withExceptions = AssertionError.class)
     void meanwhileItIsStaleAtTheOtherSitesToo() {
         shard.isUpgrading = true;
         tickAt(90, A, C);
         restart(C, tick(80, 0));
         assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
+        assertThat(shard.site(B).desk.freshness().areLive(1)).as("all that a node of 0.5.0 goes by").isFalse();
+        shard.restart(shard.site(C));
+ shard.site(C).applyUpTo(shard.journal.size());
+ shard.time.runMs(400);
+        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(0) == Answer.UNKNOWN_AGE);
+        publish(A, false, tick(77, MS));
+        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(0) < 250);
     }
 
     /** The site B has the only copy that saw the correction, and is gone before C's image comes. */

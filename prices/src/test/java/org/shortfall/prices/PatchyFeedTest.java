@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -127,12 +126,13 @@ class PatchyFeedTest {
     }
 
     @Test
-    void aCopyThatIsWholeAgainNeedsNoOtherSite() {
+    void aCopyThatIsWholeAgainNeedsNoOtherSiteOnceItsHandlerHasRestarted() {
         isPatchy = true;
         shard.time.runMs(500);
         far.dark = true;
         shard.time.runMs(500);
         isPatchy = false;
+ sequence = 0;
         shard.time.runMs(3_000);
 
         assertThat(shard.site(A).holdersAgeMs(LOST)).isLessThan(100);
@@ -150,9 +150,6 @@ class PatchyFeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "instruments that were silent and tick again are taken for a mended line, though losses may go on",
-            withExceptions = AssertionError.class)
     void norIfTheirLossesComeAndGoOnlyOnceTheWholeCopyHasGone() {
         isPatchy = true;
         shard.time.runMs(500);

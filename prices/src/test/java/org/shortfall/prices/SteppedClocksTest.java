@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -95,11 +94,33 @@ class SteppedClocksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a feed that has been late since the nodes started is fresh once all clocks go back by as much",
-            withExceptions = AssertionError.class)
     void norOneThatWasLateFromTheStart() {
         aStepBackHidesNoFeedThatWasLateFromTheStart("012");
+        assertThat(shard.sites).allMatch(site -> site.desk.freshness().isTimeInDoubt(site.monotonicNs()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-20, 15, true", "-20, 60, false", "0, 60, false"})
+    void whatIsDueByTheLaterOfOnlyTwoClocksMakesAnswersStaleUntilTheyAgree(long errorS, long dueInS, boolean isStale) {
+        shard.time.runMs(500);
+        long dueNs = shard.time.nowNs + dueInS * SECOND;
+        shard.sites.forEach(site -> site.dark = true);
+        feed.lines.forEach(line -> line.dead = true);
+        feed.quiet = true;
+        shard.time.runMs(20_000);
+        shard.site(B).wallErrorNs = errorS * SECOND;
+        List<FakeSite> back = List.of(shard.site(A), shard.site(B));
+        for (FakeSite site : back) {
+            site.dark = false;
+            shard.restart(site);
+            site.desk.cutAt(dueNs);
+        }
+        shard.elect(A, 0);
+        shard.time.runMs(1_000);
+        assertThat(back).allMatch(site -> site.desk.freshness().mayBeDueUnseen(site.monotonicNs()) == isStale);
+        shard.site(B).wallErrorNs = 0;
+        shard.time.runMs(11_000);
+        assertThat(back).noneMatch(site -> site.desk.freshness().isTimeInDoubt(site.monotonicNs()));
     }
 
     @Test
@@ -181,6 +202,9 @@ class SteppedClocksTest {
         shard.sites.forEach(site -> site.wallErrorNs = 0);
         feed.lines.forEach(line -> line.dead = false);
         shard.time.runMs(10_500);
+ if (errorMs > 0) {
+ confirmTheTime();
+ }
         assertAllFresh();
     }
 
@@ -198,6 +222,7 @@ class SteppedClocksTest {
                         .isFalse());
         shard.time.runMs(12_000);
         assertThat(shard.site(B).marks.get(1).timeNs()).isBetween(shard.time.nowNs - SECOND, shard.time.nowNs);
+ confirmTheTime();
         assertAllFresh();
     }
 
@@ -213,6 +238,15 @@ class SteppedClocksTest {
         long[] timesNs = {shard.time.nowNs + HOUR / 2};
         FeedMessage.Ticks tick = new FeedMessage.Ticks(new int[] {1}, List.of(), new long[] {99}, timesNs);
         return shard.site(A).publish(FeedMessage.whole("other", 1, true, shard.time.nowNs, tick));
+    }
+
+    /** After a step back of all clocks, only an operator can say that the new time is the right one. */
+    private void confirmTheTime() {
+        for (FakeSite site : List.of(shard.site(C), shard.site(B), shard.site(A))) {
+            shard.restart(site);
+ site.applyUpTo(shard.journal.size());
+ shard.time.runMs(500);
+        }
     }
 
     private void startAllWithError(long errorNs) {

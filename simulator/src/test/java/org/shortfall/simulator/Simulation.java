@@ -223,6 +223,10 @@ final class Simulation {
             machine.bookDelayNs = 0;
             machine.inputCostNs = 0;
             machine.disk.setCapacityBytes(Long.MAX_VALUE);
+            if (machine.isUp() && machine.clockErrorAtStartNs > 0 && machines.stream().allMatch(each -> each.hasBeenFast)) {
+                // A node that has known only fast clocks stays stale until an operator confirms the new time in this way.
+                machine.kill();
+            }
             machine.start();
         }
         feeds.stream().flatMap(feed -> feed.lines.stream()).forEach(line -> {

@@ -36,6 +36,8 @@ public final class Answers {
 
     private static final List<Reason> STALLED =
             List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it has not committed a price epoch that is due"));
+    private static final List<Reason> TIME_IN_DOUBT = List.of(Reason.of(Reason.Cause.SHARD_BEHIND)
+            .withDetail("its clocks differ or went back: set them, then restart its nodes in turn"));
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
@@ -241,6 +243,8 @@ public final class Answers {
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
             if (!isOutOfTouch && freshness.withoutManual(feeds) == 0 && freshness.isEpochOverdue(agedAtNs)) {
                 ofState = Reason.join(STALLED, ofState);
+            } else if (!isOutOfTouch && (isOld ? freshness.isTimeInDoubt(agedAtNs) : freshness.mayBeDueUnseen(agedAtNs))) {
+                ofState = Reason.join(TIME_IN_DOUBT, ofState);
             }
             List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;
             if (!isOld) {

@@ -3,8 +3,8 @@ package org.shortfall.prices;
 import java.util.BitSet;
 import org.shortfall.model.Timing;
 
-/** The instruments for which two prices of one time were offered in the last 250 to 500 ms. */
-final class RecentTies {
+/** The instruments that were added in the last 250 to 500 ms. */
+final class RecentIds {
     private final BitSet newer = new BitSet();
     private final BitSet all = new BitSet();
     private long agedAtNs;
@@ -14,7 +14,12 @@ final class RecentTies {
         all.set(id);
     }
 
-    void remove(BitSet ids) {
+    void addAll(BitSet ids) {
+ newer.or(ids);
+ all.or(ids);
+ }
+
+ void remove(BitSet ids) {
         all.andNot(ids);
     }
 
