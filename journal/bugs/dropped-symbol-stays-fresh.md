@@ -1,10 +1,9 @@
-# A symbol that the vendor had dropped stayed fresh for good
+# A dropped symbol that its publisher still named was fresh for two weeks
 
-- **Found by:** a reader of the project's own records (a model).
-- **How it showed:** A publisher's images went on naming a stock with its tick of a month before, and its holder was fresh.
-- **Cause:** An image is the feed's word that a price is its latest. A publisher hears of ticks, and not of their end.
-- **Fix:** A price that has had no tick for over 14 days, which is longer than any exchange's holidays, is `quiet_price`.
-- **Wrong guess:** That first made the holders `stale`, against the promise that a quiet instrument on a live feed is fresh. The feed does vouch for the age. What is in doubt is the value, so they are now `incomplete`.
-- **Test:** `QuietPricesTest`.
-- **Cost:** A stock that is halted, or a far future that has no price, for as long needs an override. One more pass over the instruments when the date changes.
-- **Left:** The first 14 days, and bonds and options with an expiry. Those are quiet for weeks on an ordinary day, and then send just what a dropped symbol does. `QuietPricesTest.soIsOneOfABond` is expected to fail.
+- **Found by:** A developer of the ledger (a model).
+- **How it showed:** A stock that had ticked all day had no tick for a week, and its holders had no flag.
+- **Cause:** A quiet instrument and a dropped one send the same, and the default limit allowed for the quietest stock and the longest holiday.
+- **Fix:** This is a narrowing. `MissedSessions` notes the instruments that tick in five hours of a day. One is doubted after two silent weekdays on which most such instruments of its feed, kind and currency ticked, or after four if it is the only one. Options, bonds and a whole market that falls silent keep the old limits, as a holiday looks the same.
+- **Test:** `QuietPricesTest.aStockThatTickedEveryHourIsDoubtedAfterAWeekWithNoTick` and `soIsOneThatHasMissedTwoOfItsMarketsSessions`. `soIsOneAnHourAfterItWasDropped` is expected to fail.
+- **Cost:** The ledger's thread visits every instrument once an hour. A halted stock is flagged after two days. So is one whose exchange is shut for two weekdays while most of its currency's trade, until it ticks or states a `max_quiet`.
+- **What failed:** A fill at another price long after the last tick was considered as evidence, and not built. Trades off the exchange would raise it daily.

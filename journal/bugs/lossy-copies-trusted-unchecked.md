@@ -1,10 +1,9 @@
-# Two lossy copies were trusted again with nothing to compare them with
+# Two lossy copies were trusted again while the whole one was dark
 
-- **Found by:** The author of the check on copies (a model), by reading.
-- **How it showed:** While the only whole copy of a feed was dark, two that lost ticks were trusted again after 3 s.
-- **Cause:** Losses show only against ticks that another site brings, so a dark peer looked like an end of them.
-- **Fix:** If the losses went on after the first lost instruments had ticked again, the 3 s count only while a peer calls its copy whole, or once the copy's sender has restarted its numbering.
-  The first fix had no such condition, and failed `PatchyFeedTest.aCopyThatIsWholeAgainNeedsNoOtherSite`.
-  Losses that recur only once the whole copy has gone still pass unseen.
-- **Test:** `FaultyFeedsTest.twoLossyCopiesAreNotTrustedAgainUntilTheWholeOneIsBack`, and `PatchyFeedTest.copiesThatLoseInstrumentsInTurnAreNotTrustedAgainUnchecked`.
-- **Cost:** Such copies that have mended meanwhile leave their feed stale until one of those happens.
+- **Found by:** A developer of the price desk (a model).
+- **How it showed:** Two copies lost the same ticks, and the third site went dark. After 3 s their old prices passed as fresh.
+- **Cause:** Instruments that ticked again were taken for a mended line, though the losses had only moved to others.
+- **Fix:** The 3 s count only while a whole copy is live, or after the copy's handler has restarted. The log names that remedy.
+- **Test:** `PatchyFeedTest.copiesThatLoseInstrumentsInTurnAreNotTrustedAgainUnchecked` and `norIfTheirLossesComeAndGoOnlyOnceTheWholeCopyHasGone`.
+- **Cost:** A line that is mended while the only whole copy is dark stays stale until its handler restarts.
+- **What failed:** An earlier fix applied this only to losses that had been seen to move. But losses that move once the whole copy is dark look just like a mended line with some quiet instruments.

@@ -1,5 +1,7 @@
 package org.shortfall.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
@@ -10,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
@@ -47,9 +48,6 @@ class QuietPricesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a symbol that its vendor has dropped passes for a quiet one until its max_quiet is over",
-            withExceptions = AssertionError.class)
     void aStockThatTickedEveryHourIsDoubtedAfterAWeekWithNoTick() {
         for (int hour = 0; hour < 24; hour++) {
             market.waitHours(1);
@@ -57,6 +55,34 @@ class QuietPricesTest {
         }
         market.waitHours(7 * 24);
 
+        assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
+    }
+
+    /** Each letter is a day from a Thursday on: both stocks tick all day, only Y does, X ticks once beside it, or neither ticks. */
+    @ParameterizedTest
+    @CsvSource({
+        "V7, BY--, false", "V7, BY--Y, true", "V6, BY--Y, false", "V7, BB--OYY, true", "V7, BY--YO, false",
+        "V7, BY--OY, false", "V7, OO--YYYYY, false", "V7, BB---------, false"
+    })
+    void soIsOneThatHasMissedTwoOfItsMarketsSessions(Version version, String days, boolean isQuiet) {
+        market = new PortfolioDesk(version, "2027-02-18", "X kind=stock price=100", "Y kind=stock price=100");
+        holder = market.open("rules", "X=10");
+        long thursdayS = LocalDate.parse("2027-02-25").toEpochDay() * 86_400;
+        FeedDesk feed = new FeedDesk(market);
+        for (int hour = 0; hour <= 24 * days.length(); hour++) {
+            market.nowS = thursdayS + (7 + hour) * 3_600L;
+            char day = hour % 24 >= 7 && hour % 24 < 14 ? days.charAt(hour / 24) : '-';
+            boolean hasX = day == 'B' || (day == 'O' && hour % 24 == 7);
+            feed.epoch(day == '-' ? "" : hasX ? "X=100 Y=100" : "Y=100", market.nowS);
+        }
+        assertThat(causes().contains(Reason.Cause.QUIET_PRICE)).isEqualTo(isQuiet);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a symbol that its vendor has dropped passes for a quiet one for days", withExceptions = AssertionError.class)
+    void soIsOneAnHourAfterItWasDropped() {
+        name(0);
+        market.waitHours(1);
         assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);
     }
 

@@ -161,7 +161,7 @@ final class Omissions {
  if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
  slowFeeds |= 1L << bit;
  }
-            if (desk.journaled.covers(bit, local.watermarkNs() + Coverage.MOST_BEHIND_NS)) {
+            if (desk.journaled.covers(bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
                 lateFeeds |= 1L << bit;
             } else if (local.isLive(nowNs)) {
                 liveFeeds |= 1L << bit;

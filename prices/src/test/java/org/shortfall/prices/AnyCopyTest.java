@@ -73,6 +73,18 @@ class AnyCopyTest {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {194, 242, 393, 596, 1271, 1718, 1807, 2811, 2890})
+    void soItIsWithWholeSecondsOnSeedsThatOnceFailed(long seed) {
+        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {165, 875, 2213, 2515})
+    void soItIsAtANodeThatHasJustStarted(long seed) {
+        soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
     private void play(Runnable someFault) {
         for (int fault = 0; fault < 20; fault++) {
             someFault.run();

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.LongStream;
@@ -129,6 +130,13 @@ class WholeSecondsTest {
         assertThat(wrongReads).as("fresh reads of an old price").isZero();
         // One instrument may be dropped for a moment, but never the feed.
         assertThat(lateReads).as("reads with a late feed").isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a site that has seen a price replaced objects to it, though the feed has gone back to it", withExceptions = AssertionError.class)
+    void aPriceThatReturnsWithinASecondDropsNoInstrument() {
+        soDoesAnyMixtureOfThoseWithACopyThatDies(243);
+        assertThat(staleReads).isZero();
     }
 
     private void loseTheLeadersSite() {

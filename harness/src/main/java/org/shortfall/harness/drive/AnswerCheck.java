@@ -40,7 +40,7 @@ final class AnswerCheck {
         isExpected = switch (day) {
             case DOUBTS -> new DoubtsDay(stage.workload())::explains;
             case TERMS -> stage.terms()::explains;
-            default -> new SilentOptions(stage.workload(), day)::explains;
+            default -> new SilentOptions(stage.workload(), stage.schedule())::explains;
         };
         hasSessions = stage.run().route().isFix();
         meter = Meter.of(stage.schedule());

@@ -39,7 +39,7 @@ public final class FinalState {
                 definedInOrder,
                 TermsDay.of(workload, last));
         IntPredicate isInDoubt = last.day() == Day.DOUBTS ? new DoubtsDay(workload)::concerns : _ -> false;
-        silent = new SilentOptions(workload, last.day());
+        silent = new SilentOptions(workload, last);
         OpeningBook opening = new OpeningBook(workload);
         CashRecord cash = new CashRecord(workload, runs);
         margins = accounts.mapInParallel(account -> {

@@ -10,7 +10,8 @@ public final class PricePaths {
     private static final double SHORTEST_AMPLITUDE = 0.0001;
 
     private static final double MARKET_SHARE_OF_NOISE = 0.6;
-    private static final double CRASH_FALL = 0.11;
+    private static final double MOST_BETA = 1.5;
+ private static final double CRASH_FALL = 0.11;
     private static final long CRASH_NS = 500_000_000;
 
     private final WorkloadInstruments instruments;
@@ -43,7 +44,7 @@ public final class PricePaths {
         double marketMove = MARKET_SHARE_OF_NOISE * wander(-1, timeNs) - CRASH_FALL * crashProgress(timeNs);
         double move = instruments.isSilent(instruments.pricing.underlying(instrument))
                 ? 0
-                : betas.between(leader, 0.5, 1.5) * marketMove + wander(leader, timeNs);
+                : betas.between(leader, 0.5, MOST_BETA) * marketMove + wander(leader, timeNs);
         double mid = instruments.pricing.centsAfter(instrument, move);
         return Math.max(1, Math.round(mid + bounces.between(timeNs * 31 + instrument, -1, 1)));
     }
@@ -55,6 +56,12 @@ public final class PricePaths {
             sum += instruments.pricing.prefetch(coming[row]);
         }
         fetched = sum;
+    }
+
+    /** Whether a stock with the highest beta falls by over 5% while half of the ticks go once round all the instruments. */
+    static boolean outrunsTicks(int instruments, Load load) {
+        double roundNs = 2.0 * instruments / load.ticksPerS() * Schedule.NS_PER_S;
+        return MOST_BETA * CRASH_FALL * roundNs / CRASH_NS > 0.05;
     }
 
     /** While prices fall, and as long again. */

@@ -36,7 +36,8 @@ public final class QuietPrices {
 
     private static final List<Reason.Cause> CAUSES = List.of(Reason.Cause.QUIET_PRICE, Reason.Cause.NO_EXPIRY);
 
-    private final Sections state;
+    public final MissedSessions missedSessions;
+ private final Sections state;
 
     /** The same as the doubts. */
     private final BitSet quiet = new BitSet();
@@ -48,6 +49,7 @@ public final class QuietPrices {
 
     QuietPrices(Sections state) {
         this.state = state;
+ missedSessions = new MissedSessions(state);
         state.versions.onActivation(RuleChange.QUIET_PRICES_AGE, () -> state.instruments.forEachListed(this::review));
         state.versions.onActivation(RuleChange.QUIET_LIMITS, () -> state.instruments.forEachListed(this::review));
     }
@@ -62,6 +64,7 @@ public final class QuietPrices {
     }
 
     void afterEpoch(Epoch epoch, long beforeNs) {
+ missedSessions.timeMovedFrom(beforeNs);
         if (JournalDays.dayAt(beforeNs) != JournalDays.dayAt(state.calendar.nowNs())) {
             state.instruments.forEachListed(this::review);
         } else if (!quiet.isEmpty() || !limited.isEmpty()) {
@@ -102,6 +105,7 @@ public final class QuietPrices {
     void forget(int id) {
         quiet.clear(id);
         limited.clear(id);
+ missedSessions.forget(id);
     }
 
     private Reason.@Nullable Cause causeOf(int id) {
@@ -126,7 +130,7 @@ public final class QuietPrices {
             Kind kind = state.instruments.get(id).terms().kind();
             return (kind.isOption() || kind == Kind.BOND)
                     ? state.versions.has(RuleChange.QUIET_LIMITS) && daysSincePriced(id) > MOST_DAYS_IF_SELDOM_TRADED
-                    : daysSincePriced(id) > MOST_DAYS;
+                    : daysSincePriced(id) > MOST_DAYS || missedSessions.areTooMany(id);
         }
         long nowNs = state.calendar.nowNs();
         long pricedNs = state.prices.manual.pricedNs(id);
