@@ -10,6 +10,7 @@ order in which they were published. And it journaled a watermark first, and foun
 | The price comes in | What happens |
 |---|---|
 | The next message of a copy that had the standing price | It is a correction, and wins |
+| The next message of a copy that is up to date, while a coarse time is still the present one | It wins, whatever dates the other copies have counted |
 | A repeated or overtaken message | It is dropped |
 | A replay, or a copy that is behind the journal | It is withheld until the copy has caught up. By then most agree. The rest are put to the other sites |
 | An image after a gap or a restart | It is put to the other sites, and never replaces the journal's. If none knows, the mark is doubted |
@@ -25,7 +26,8 @@ A site gives no watermark and no mention for a feed while it withholds a price o
 | Count corrections and dividends in fields of their own | It is the cleanest, but changes epochs, relays, snapshots and the rules of splits. The desk can mend the rare collision instead, under any version |
 | Let nodes date the Python feed's corrections | It conflates for each node apart, so their dates would differ, and they would dispute all day |
 
-These were reasoned about, and not built.
+These were reasoned about, and not built. So was dating a tie by its message's watermark, which would order all copies exactly. The 1,000 ns that a date has to spare cover only a few seconds, and the clients' own dates would always lose.
+[A handover from a slow copy](bugs/image-crosses-a-late-copy.md) needs a rule of its own.
 
 ## What a watermark covers
 

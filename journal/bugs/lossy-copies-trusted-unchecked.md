@@ -1,6 +1,6 @@
 # Two lossy copies were trusted again while the whole one was dark
 
-- **Found by:** A developer of the price desk (a model).
+- **Found by:** The author of the check on copies (a model), by reading.
 - **How it showed:** Two copies lost the same ticks, and the third site went dark. After 3 s their old prices passed as fresh.
 - **Cause:** Instruments that ticked again were taken for a mended line, though the losses had only moved to others.
 - **Fix:** The 3 s count only while a whole copy is live, or after the copy's handler has restarted. The log names that remedy.

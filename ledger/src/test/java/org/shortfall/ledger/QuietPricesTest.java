@@ -1,17 +1,17 @@
 package org.shortfall.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
@@ -61,8 +61,14 @@ class QuietPricesTest {
     /** Each letter is a day from a Thursday on: both stocks tick all day, only Y does, X ticks once beside it, or neither ticks. */
     @ParameterizedTest
     @CsvSource({
-        "V7, BY--, false", "V7, BY--Y, true", "V6, BY--Y, false", "V7, BB--OYY, true", "V7, BY--YO, false",
-        "V7, BY--OY, false", "V7, OO--YYYYY, false", "V7, BB---------, false"
+        "V7, BY--, false",
+        "V7, BY--Y, true",
+        "V6, BY--Y, false",
+        "V7, BB--OYY, true",
+        "V7, BY--YO, false",
+        "V7, BY--OY, false",
+        "V7, OO--YYYYY, false",
+        "V7, BB---------, false"
     })
     void soIsOneThatHasMissedTwoOfItsMarketsSessions(Version version, String days, boolean isQuiet) {
         market = new PortfolioDesk(version, "2027-02-18", "X kind=stock price=100", "Y kind=stock price=100");
@@ -79,7 +85,9 @@ class QuietPricesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a symbol that its vendor has dropped passes for a quiet one for days", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a symbol that its vendor has dropped passes for a quiet one for days",
+            withExceptions = AssertionError.class)
     void soIsOneAnHourAfterItWasDropped() {
         name(0);
         market.waitHours(1);

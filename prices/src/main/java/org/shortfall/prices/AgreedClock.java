@@ -35,8 +35,8 @@ public final class AgreedClock implements Clock {
     }
 
     boolean isSettled() {
- return vote.isSettled;
- }
+        return vote.isSettled;
+    }
 
     /** Empty while this node has heard no peer's clock, or only one, which differs from its own. */
     public OptionalLong settledNs() {

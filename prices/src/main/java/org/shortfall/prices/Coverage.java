@@ -125,6 +125,9 @@ final class Coverage {
     }
 
     private void limit(List<Watermark> watermarks, Introduction introduction, List<Watermark> own) {
+        if (watermarksOf(introduction.site, own).stream().noneMatch(each -> each.feed() == introduction.feed)) {
+            watermarks.removeIf(each -> each.feed() == introduction.feed);
+        }
         for (Watermark limit : watermarksOf(introduction.site, own)) {
             if (limit.feed() == introduction.feed) {
                 watermarks.replaceAll(

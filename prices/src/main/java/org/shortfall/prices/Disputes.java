@@ -76,7 +76,9 @@ final class Disputes {
         if (open.isEmpty()) {
             return List.of();
         }
-        Predicate<Dispute> isSettled = each -> each.unheard.stream().allMatch(peer -> time.isSilent(peer, PATIENCE_NS, nowNs)) || nowNs - each.sinceNs >= PATIENCE_NS;
+        Predicate<Dispute> isSettled =
+                each -> each.unheard.stream().allMatch(peer -> time.isSilent(peer, PATIENCE_NS, nowNs))
+                        || nowNs - each.sinceNs >= PATIENCE_NS;
         List<Dispute> settled = open.stream().filter(isSettled).toList();
         open.removeIf(isSettled);
         if (nowNs - askedAtNs >= BETWEEN_ASKINGS_NS) {

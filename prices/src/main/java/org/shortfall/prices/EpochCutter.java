@@ -40,7 +40,7 @@ final class EpochCutter {
         journaled = desk.journaled;
         mentions = desk.mentions;
         doubts = desk.doubts;
- assignments = desk.catalogue.assignments;
+        assignments = desk.catalogue.assignments;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -118,6 +118,15 @@ final class EpochCutter {
         pacer.proposed(nowNs);
         output.propose(
                 term,
-                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks, watermarks, named, drops, output.peersReadVersion6() ? doubts.takeDue(nowNs) : Marks.NONE));
+                new Epoch(
+                        wallNs,
+                        boot,
+                        nowNs,
+                        undateAfterNs,
+                        marks,
+                        watermarks,
+                        named,
+                        drops,
+                        output.peersReadVersion6() ? doubts.takeDue(nowNs) : Marks.NONE));
     }
 }

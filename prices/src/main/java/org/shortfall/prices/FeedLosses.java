@@ -40,7 +40,6 @@ final class FeedLosses {
     private boolean isLossy;
     private boolean hasBegunAgain;
     private long lossyAtNs;
-    
 
     boolean isLossy() {
         return isLossy;

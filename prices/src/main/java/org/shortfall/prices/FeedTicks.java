@@ -136,7 +136,8 @@ final class FeedTicks {
 
     /** Goes on from the journal's tick, which is of this source time. */
     void follow(int id, long sourceNs, long price, long timeNs) {
-        // The caller may know only a date of that time. Taken for the time itself, it would make the feed's next ticks look old.
+        // The caller may know only a date of that time. Taken for the time itself, it would make the feed's next ticks
+        // look old.
         long ownNs = isAt(id, timeNs) ? sourceNs(id) : sourceNs;
         set(id, price, timeNs);
         unproven.clear(id);

@@ -1,12 +1,12 @@
 package org.shortfall.prices;
 
-import org.shortfall.protocol.Marks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Watermark;
 
@@ -37,7 +37,11 @@ final class Handovers {
             if (desk.mentions.wasLatelyAwaited(id)
                     && desk.table.ties(id, relayed.price(row), relayed.timeNs(row))
                     && desk.time.bounds().isSlow(LocalFeed.endOf(relayed.timeNs(row)), nowNs)
- && desk.omissions.isSlowAt(desk.table.wouldStand(id, relayed.price(row), relayed.timeNs(row)) ? peer : desk.options.self(), desk.catalogue.assignments.feedOf(id))) {
+                    && desk.omissions.isSlowAt(
+                            desk.table.wouldStand(id, relayed.price(row), relayed.timeNs(row))
+                                    ? peer
+                                    : desk.options.self(),
+                            desk.catalogue.assignments.feedOf(id))) {
                 crossed.set(id);
                 desk.mentions.bar(id);
             }
@@ -89,7 +93,8 @@ final class Handovers {
     private void addCrossed(List<Mentions> drops, int feed) {
         BitSet tied = desk.catalogue.assignments.among(crossed, feed);
         if (!tied.isEmpty()) {
-            drops.add(new Mentions(desk.catalogue.assignments.name(feed), tied.stream().boxed().toList()));
+            drops.add(new Mentions(
+                    desk.catalogue.assignments.name(feed), tied.stream().boxed().toList()));
         }
     }
 }

@@ -142,7 +142,7 @@ final class LocalFeed {
     }
 
     boolean isSlow(TimeBounds bounds) {
- return bounds.isSlow(messageWatermarkNs, advancedAtNs);
+        return bounds.isSlow(messageWatermarkNs, advancedAtNs);
     }
 
     boolean isReplaying() {

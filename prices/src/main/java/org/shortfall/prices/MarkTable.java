@@ -25,7 +25,7 @@ final class MarkTable {
 
     final InstrumentRows rows = new InstrumentRows();
     final ReplacedMarks replaced = new ReplacedMarks(rows);
-    
+
     /** Two prices for one time were offered. */
     final RecentIds recentTies = new RecentIds();
 
@@ -186,8 +186,8 @@ final class MarkTable {
         if (Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE))) {
             put(id, PRICE, price, timeNs);
             if (!isJournaled(id, price, timeNs)) {
- unjournaled.add(id);
- unrelayed.add(id);
+                unjournaled.add(id);
+                unrelayed.add(id);
                 unsent.add(id);
             }
         }
@@ -210,7 +210,8 @@ final class MarkTable {
                 takenBack.add(id, journaledQuote(id), journaledTimeNs(id));
             }
             setJournaled(id, marks.price(row), marks.timeNs(row));
-            if ((marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE) || unjournaled.contains(id)) && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
+            if ((marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE) || unjournaled.contains(id))
+                    && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
                 tied.accept(id);
             }
         }
@@ -275,7 +276,7 @@ final class MarkTable {
                         parts.add(part.build());
                     }
                     unrelayed.remove(id);
- part.add(id, rows.get(id, PRICE), rows.get(id, TIME));
+                    part.add(id, rows.get(id, PRICE), rows.get(id, TIME));
                 }
             }
         });
@@ -327,7 +328,7 @@ final class MarkTable {
         rows.makeRoomFor(id);
         unjournaled.growTo(rows.capacity());
         unsent.growTo(rows.capacity());
- unrelayed.growTo(rows.capacity());
+        unrelayed.growTo(rows.capacity());
         chosen.growTo(rows.capacity());
     }
 

@@ -42,8 +42,8 @@ final class MentionTracker {
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
     private final RecentIds latelyNamed = new RecentIds();
- private final RecentIds barred = new RecentIds();
- private BitSet awaited = new BitSet();
+    private final RecentIds barred = new RecentIds();
+    private BitSet awaited = new BitSet();
     private BitSet doubted = new BitSet();
     private BitSet settled = new BitSet();
     private long mutedFeeds;
@@ -62,9 +62,9 @@ final class MentionTracker {
     /** Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that need no price. */
     void await(BitSet unmentioned, BitSet nowDoubted, BitSet nowSettled) {
         BitSet ended = (BitSet) awaited.clone();
- ended.andNot(unmentioned);
- latelyNamed.addAll(ended);
- awaited = unmentioned;
+        ended.andNot(unmentioned);
+        latelyNamed.addAll(ended);
+        awaited = unmentioned;
         doubted = nowDoubted;
         settled = nowSettled;
         byPeers.values().forEach(named -> named.and(awaited));
@@ -197,7 +197,9 @@ final class MentionTracker {
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
     void heard(Mentions mentions) {
         BitSet named = byPeers.computeIfAbsent(mentions.feed(), _ -> new BitSet());
-        mentions.instruments().stream().filter(id -> isAwaited(id) && !barred.all().get(id)).forEach(id -> note(named, id));
+        mentions.instruments().stream()
+                .filter(id -> isAwaited(id) && !barred.all().get(id))
+                .forEach(id -> note(named, id));
     }
 
     /** The feed's instruments that the journal takes for named, and that this site has not heard it name. The next call reuses the set. */
@@ -382,7 +384,7 @@ final class MentionTracker {
             unreported.and(awaited);
             unreported.andNot(doubted);
             unreported.andNot(reported);
- unreported.andNot(barred.all());
+            unreported.andNot(barred.all());
         }
     }
 }

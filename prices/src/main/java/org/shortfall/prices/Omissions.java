@@ -1,11 +1,11 @@
 package org.shortfall.prices;
 
-import java.util.stream.Stream;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.shortfall.prices.PeerMessage.Omitted;
 import org.shortfall.protocol.Watermark;
 
@@ -28,7 +28,7 @@ final class Omissions {
     private Omitted own = new Omitted(0, new BitSet());
     private long reviewedAtNs;
     private long lateFeeds;
- private long slowFeeds;
+    private long slowFeeds;
     private long lackingFeeds;
     private long suppliedFeeds;
 
@@ -80,7 +80,9 @@ final class Omissions {
     /** Whether a site's copy is known to be far behind. A peer says so while it may be the only one to price some instrument. */
     boolean isSlowAt(int site, int feed) {
         Heard heard = byPeer.get(site);
-        return site == desk.options.self() ? (slowFeeds & 1L << feed) != 0 : heard != null && !heard.omitted.isLive(feed);
+        return site == desk.options.self()
+                ? (slowFeeds & 1L << feed) != 0
+                : heard != null && !heard.omitted.isLive(feed);
     }
 
     /** Whether every site has reported, and no live copy has any of these. */
@@ -146,7 +148,7 @@ final class Omissions {
         long liveFeeds = 0;
         long unsettledFeeds = intake.unsettledFeeds();
         lateFeeds = 0;
- slowFeeds = 0;
+        slowFeeds = 0;
         lackingFeeds = 0;
         newlyLackingFeeds = 0;
         atReportBefore = atLatestReport;
@@ -158,10 +160,11 @@ final class Omissions {
                 continue;
             }
             int bit = feed.getValue();
- if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
- slowFeeds |= 1L << bit;
- }
-            if (desk.journaled.covers(bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
+            if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
+                slowFeeds |= 1L << bit;
+            }
+            if (desk.journaled.covers(
+                    bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
                 lateFeeds |= 1L << bit;
             } else if (local.isLive(nowNs)) {
                 liveFeeds |= 1L << bit;

@@ -1,8 +1,8 @@
 package org.shortfall.prices;
 
-import org.shortfall.model.Instrument;
 import java.util.BitSet;
 import java.util.List;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;

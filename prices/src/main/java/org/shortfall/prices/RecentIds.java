@@ -15,11 +15,11 @@ final class RecentIds {
     }
 
     void addAll(BitSet ids) {
- newer.or(ids);
- all.or(ids);
- }
+        newer.or(ids);
+        all.or(ids);
+    }
 
- void remove(BitSet ids) {
+    void remove(BitSet ids) {
         all.andNot(ids);
     }
 

@@ -1,13 +1,13 @@
 package org.shortfall.prices;
 
-import org.shortfall.protocol.Epoch;
-import org.shortfall.model.Tick;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Tick;
 import org.shortfall.prices.PeerMessage.Disputed;
 import org.shortfall.protocol.Corrections;
+import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
@@ -25,7 +25,7 @@ final class Ties {
 
     private final FeedInstruments catalogue;
     private final MarkTable table;
-    
+
     private final Watermarks journaled;
 
     private final MentionTracker mentions;
@@ -65,7 +65,7 @@ final class Ties {
             long timeNs = Corrections.mayTie(sourceNs, table.standingTimeNs(id))
                     ? dateTie(message, feed, id, price, sourceNs, isLatest, isLate)
                     : feed.latest.date(id, price, sourceNs, isLatest);
-if (timeNs != sourceNs) {
+            if (timeNs != sourceNs) {
                 datesByRow.put(row, timeNs);
             }
         }
@@ -99,7 +99,11 @@ if (timeNs != sourceNs) {
         boolean mayBeBehind = isLate || isSlow(feed);
         boolean isOwn = ownFeedOf(id).equals(message.feed());
         boolean wasBroken = latest.isFromBeforeBreak(id);
-        if (isOwn && !wasBroken && !mayBeBehind && latest.isCorrectedBy(id, price, sourceNs) && isOutcounted(feed, id, sourceNs)) {
+        if (isOwn
+                && !wasBroken
+                && !mayBeBehind
+                && latest.isCorrectedBy(id, price, sourceNs)
+                && isOutcounted(feed, id, sourceNs)) {
             latest.follow(id, sourceNs, standing, standingNs);
         }
         boolean wasUnproven = latest.unproven.get(id);
@@ -137,7 +141,7 @@ if (timeNs != sourceNs) {
                 latest.unproven.set(id, wins || isUnseen);
                 feed.disagreements.withhold(id, sourceNs, isUnseen);
             } else if (!wins && isOwn) {
- feed.disagreements.lost(id);
+                feed.disagreements.lost(id);
             }
         }
         // Dated just before the standing mark, the tick still names its instrument and replaces nothing.
@@ -167,14 +171,19 @@ if (timeNs != sourceNs) {
     /** An epoch has brought another price for the time of a copy's latest tick. */
     private void tiedByEpoch(int id, long epochNs) {
         LocalFeed feed = catalogue.isDefined(id) ? feeds.get(ownFeedOf(id)) : null;
-        if (feed != null && isOffering(feed, id) && (feed.latest.unproven.get(id) || (isSlow(feed) && isFarBehind(ownFeedOf(id), feed)))) {
+        if (feed != null
+                && isOffering(feed, id)
+                && (feed.latest.unproven.get(id) || (isSlow(feed) && isFarBehind(ownFeedOf(id), feed)))) {
             // Had the epoch come first, the tick would have been withheld.
             table.withdraw(id);
             feed.latest.unproven.set(id);
             feed.disagreements.withhold(id, feed.latest.firstNs(id), feed.isFromImage(id));
         }
         // Otherwise the copy has merely yet to get the journal's tick, or has lost it, as it may lose any.
-        if (feed != null && !feed.latest.isFromBeforeBreak(id) && isOutranked(feed, id) && (feed.isFromImage(id) || hasSeenTheJournalsCorrected(feed, id))) {
+        if (feed != null
+                && !feed.latest.isFromBeforeBreak(id)
+                && isOutranked(feed, id)
+                && (feed.isFromImage(id) || hasSeenTheJournalsCorrected(feed, id))) {
             if (feed.reachedNs() >= epochNs + time.bounds().feedClockErrorNs()) {
                 feed.disagreements.lost(id);
             } else {
@@ -235,7 +244,8 @@ if (timeNs != sourceNs) {
         BitSet unseen = new BitSet();
         BitSet contested = new BitSet();
         for (int id = due.nextSetBit(0); id >= 0; id = due.nextSetBit(id + 1)) {
-            if (!table.isOfferJournaled(id) && feed.latest.isCorrectedBy(id, table.standingQuote(id), table.standingTimeNs(id))) {
+            if (!table.isOfferJournaled(id)
+                    && feed.latest.isCorrectedBy(id, table.standingQuote(id), table.standingTimeNs(id))) {
                 // The journal has yet to get the price that this copy disagrees with.
                 open.watch(id);
                 continue;
@@ -255,7 +265,7 @@ if (timeNs != sourceNs) {
                     contested.set(id, !hasAFeedTheJournals(id));
                 }
             }
-open.remove(id);
+            open.remove(id);
         }
         mentions.contest(name, contested);
         if (asked.size() > 0) {
@@ -288,7 +298,8 @@ open.remove(id);
                 doubts.add(id);
             } else if (isFarBehind(name, feed) || (isLate(name, feed) && (isSlow(feed) || !isAsAsked))) {
                 // The copy has fallen behind since it asked, so the journal's price may be the later one by now.
-                feed.disagreements.withhold(id, ticks.timeNs(row), dispute.unseen().get(id) || feed.disagreements.isUnseen(id));
+                feed.disagreements.withhold(
+                        id, ticks.timeNs(row), dispute.unseen().get(id) || feed.disagreements.isUnseen(id));
             } else {
                 long sourceNs = Math.min(ticks.timeNs(row), journaledNs);
                 feed.latest.follow(id, sourceNs, table.journaledQuote(id), journaledNs);
@@ -338,7 +349,8 @@ open.remove(id);
     /** Whether a price of this copy's, for the time of the journal's mark, is waiting to replace that. */
     private boolean isOffering(LocalFeed feed, int id) {
         long offered = table.standingQuote(id);
-        return table.mayWithdraw(id) && Corrections.mayTie(table.standingTimeNs(id), table.journaledTimeNs(id))
+        return table.mayWithdraw(id)
+                && Corrections.mayTie(table.standingTimeNs(id), table.journaledTimeNs(id))
                 && (feed.latest.has(id, offered, table.standingTimeNs(id)) || feed.latest.cameBefore(id, offered));
     }
 

@@ -52,10 +52,10 @@ final class Timekeeper {
         pingedAtNs = busyAtNs - PING_EVERY_NS;
         pingingOftenSinceNs = busyAtNs;
         checked = options.members() == 1;
- unheard = options.members();
+        unheard = options.members();
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
         agreed = new AgreedClock(clock, own.anchorNs(), checked);
- heardFirst(own.anchorNs());
+        heardFirst(own.anchorNs());
     }
 
     AgreedClock agreed() {

@@ -1,10 +1,9 @@
 package org.shortfall.prices;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.shortfall.prices.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.shortfall.prices.Durations.MS;
+import static org.shortfall.prices.Durations.SECOND;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -88,7 +88,7 @@ class AnyCopyTest {
     private void play(Runnable someFault) {
         for (int fault = 0; fault < 20; fault++) {
             someFault.run();
-shard.time.runMs(random.nextInt(400));
+            shard.time.runMs(random.nextInt(400));
         }
 
         isQuiet = true;
@@ -157,9 +157,13 @@ shard.time.runMs(random.nextInt(400));
     private void trade() {
         if (!isQuiet && random.nextInt(4) == 0) {
             int id = (int) (INSTRUMENTS * Math.pow(random.nextDouble(), 4));
-            print(id, isCoarse ? shard.time.nowNs / SECOND * SECOND : random.nextBoolean()
-                            ? shard.time.nowNs
-                            : byInstrument.get(id).getLast().timeNs);
+            print(
+                    id,
+                    isCoarse
+                            ? shard.time.nowNs / SECOND * SECOND
+                            : random.nextBoolean()
+                                    ? shard.time.nowNs
+                                    : byInstrument.get(id).getLast().timeNs);
         }
     }
 
@@ -260,7 +264,8 @@ shard.time.runMs(random.nextInt(400));
                     0,
                     true,
                     reachedNs,
-                    columns(owesImage ? latest.values() : news), conflates && !isCoarse);
+                    columns(owesImage ? latest.values() : news),
+                    conflates && !isCoarse);
             if (!owesImage && !news.isEmpty()) {
                 sent.add(message);
             }

@@ -132,7 +132,7 @@ class PatchyFeedTest {
         far.dark = true;
         shard.time.runMs(500);
         isPatchy = false;
- sequence = 0;
+        sequence = 0;
         shard.time.runMs(3_000);
 
         assertThat(shard.site(A).holdersAgeMs(LOST)).isLessThan(100);

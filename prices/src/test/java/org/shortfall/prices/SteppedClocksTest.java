@@ -202,9 +202,9 @@ class SteppedClocksTest {
         shard.sites.forEach(site -> site.wallErrorNs = 0);
         feed.lines.forEach(line -> line.dead = false);
         shard.time.runMs(10_500);
- if (errorMs > 0) {
- confirmTheTime();
- }
+        if (errorMs > 0) {
+            confirmTheTime();
+        }
         assertAllFresh();
     }
 
@@ -222,7 +222,7 @@ class SteppedClocksTest {
                         .isFalse());
         shard.time.runMs(12_000);
         assertThat(shard.site(B).marks.get(1).timeNs()).isBetween(shard.time.nowNs - SECOND, shard.time.nowNs);
- confirmTheTime();
+        confirmTheTime();
         assertAllFresh();
     }
 
@@ -244,8 +244,8 @@ class SteppedClocksTest {
     private void confirmTheTime() {
         for (FakeSite site : List.of(shard.site(C), shard.site(B), shard.site(A))) {
             shard.restart(site);
- site.applyUpTo(shard.journal.size());
- shard.time.runMs(500);
+            site.applyUpTo(shard.journal.size());
+            shard.time.runMs(500);
         }
     }
 

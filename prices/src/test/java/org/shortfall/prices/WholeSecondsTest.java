@@ -1,9 +1,5 @@
 package org.shortfall.prices;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.prices.Durations.MS;
 import static org.shortfall.prices.Durations.SECOND;
@@ -17,7 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -133,7 +133,9 @@ class WholeSecondsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a site that has seen a price replaced objects to it, though the feed has gone back to it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a site that has seen a price replaced objects to it, though the feed has gone back to it",
+            withExceptions = AssertionError.class)
     void aPriceThatReturnsWithinASecondDropsNoInstrument() {
         soDoesAnyMixtureOfThoseWithACopyThatDies(243);
         assertThat(staleReads).isZero();
@@ -158,7 +160,7 @@ class WholeSecondsTest {
 
     /** Most of these ticks are late ones, which a read waits for, so those don't count as stale. */
     private void read(FakeSite site) {
- lateReads += !site.dark && site.ageMs(0) > Limits.FRESH_MS ? 1 : 0;
+        lateReads += !site.dark && site.ageMs(0) > Limits.FRESH_MS ? 1 : 0;
         for (int id = 0; id < INSTRUMENTS && !site.dark; id++) {
             if (site.unmentioned.get(id) || site.ageMs(0) > Limits.FRESH_MS) {
                 staleReads++;
@@ -199,9 +201,9 @@ class WholeSecondsTest {
         }
 
         private void send() {
- if (isDead) {
- return;
- }
+            if (isDead) {
+                return;
+            }
             reachedNs = Math.max(reachedNs, shard.time.nowNs - lagNs);
             List<Print> news = new ArrayList<>();
             for (; next < prints.size() && prints.get(next).publishedNs <= reachedNs; next++) {

@@ -249,7 +249,7 @@ final class Faults {
         for (Machine stepped : timeline.chance(0.3) ? simulation.machines : List.of(machine)) {
             stepped.log("has its clock stepped by " + stepNs / MS + " ms");
             stepped.hasBeenFast |= stepNs > 0;
-during(() -> stepped.clockErrorNs = stepNs, () -> stepped.clockErrorNs = 0);
+            during(() -> stepped.clockErrorNs = stepNs, () -> stepped.clockErrorNs = 0);
         }
     }
 

@@ -223,8 +223,11 @@ final class Simulation {
             machine.bookDelayNs = 0;
             machine.inputCostNs = 0;
             machine.disk.setCapacityBytes(Long.MAX_VALUE);
-            if (machine.isUp() && machine.clockErrorAtStartNs > 0 && machines.stream().allMatch(each -> each.hasBeenFast)) {
-                // A node that has known only fast clocks stays stale until an operator confirms the new time in this way.
+            if (machine.isUp()
+                    && machine.clockErrorAtStartNs > 0
+                    && machines.stream().allMatch(each -> each.hasBeenFast)) {
+                // A node that has known only fast clocks stays stale until an operator confirms the new time in this
+                // way.
                 machine.kill();
             }
             machine.start();

@@ -11,7 +11,7 @@ public final class PricePaths {
 
     private static final double MARKET_SHARE_OF_NOISE = 0.6;
     private static final double MOST_BETA = 1.5;
- private static final double CRASH_FALL = 0.11;
+    private static final double CRASH_FALL = 0.11;
     private static final long CRASH_NS = 500_000_000;
 
     private final WorkloadInstruments instruments;

@@ -18,9 +18,12 @@ public final class SilentOptions {
     public SilentOptions(Workload workload, Schedule schedule) {
         WorkloadInstruments instruments = workload.instruments();
         Day day = schedule.day();
-        mayLeadUnderlyings = day == Day.CRASH && PricePaths.outrunsTicks(instruments.count(), schedule.loadIn(schedule.eventS()))
-                ? IntStream.range(instruments.options.first(), instruments.options.end()).mapToObj(instruments::name).collect(Collectors.toSet())
-                : Set.of();
+        mayLeadUnderlyings =
+                day == Day.CRASH && PricePaths.outrunsTicks(instruments.count(), schedule.loadIn(schedule.eventS()))
+                        ? IntStream.range(instruments.options.first(), instruments.options.end())
+                                .mapToObj(instruments::name)
+                                .collect(Collectors.toSet())
+                        : Set.of();
         int[] silent = IntStream.range(0, day == Day.CRASH ? instruments.count() : 0)
                 .filter(instruments::isSilent)
                 .toArray();
@@ -34,6 +37,6 @@ public final class SilentOptions {
     public boolean explains(Reason reason) {
         return (reason.cause() == Reason.Cause.LAGGING_OPTION && onIndexes.contains(reason.instrument()))
                 || (reason.cause() == Reason.Cause.UNQUOTED_OPTION && names.contains(reason.instrument()))
- || (reason.cause() == Reason.Cause.SUSPECT_MARK && mayLeadUnderlyings.contains(reason.instrument()));
+                || (reason.cause() == Reason.Cause.SUSPECT_MARK && mayLeadUnderlyings.contains(reason.instrument()));
     }
 }

@@ -39,7 +39,10 @@ class SilentOptionsTest {
         long[] cents = new long[instruments.count()];
         Arrays.setAll(cents, instruments::openingCents);
         PriorityQueue<TickStream> feeds = new PriorityQueue<>(Comparator.comparingLong(TickStream::timeNs));
-        IntStream.range(0, instruments.feeds()).mapToObj(feed -> workload.ticks(schedule, feed)).filter(TickStream::next).forEach(feeds::add);
+        IntStream.range(0, instruments.feeds())
+                .mapToObj(feed -> workload.ticks(schedule, feed))
+                .filter(TickStream::next)
+                .forEach(feeds::add);
         BitSet jumped = new BitSet();
         while (!feeds.isEmpty()) {
             TickStream tick = feeds.remove();

@@ -243,7 +243,8 @@ public final class Answers {
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
             if (!isOutOfTouch && freshness.withoutManual(feeds) == 0 && freshness.isEpochOverdue(agedAtNs)) {
                 ofState = Reason.join(STALLED, ofState);
-            } else if (!isOutOfTouch && (isOld ? freshness.isTimeInDoubt(agedAtNs) : freshness.mayBeDueUnseen(agedAtNs))) {
+            } else if (!isOutOfTouch
+                    && (isOld ? freshness.isTimeInDoubt(agedAtNs) : freshness.mayBeDueUnseen(agedAtNs))) {
                 ofState = Reason.join(TIME_IN_DOUBT, ofState);
             }
             List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;

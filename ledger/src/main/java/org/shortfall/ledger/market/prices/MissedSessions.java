@@ -40,7 +40,8 @@ public final class MissedSessions implements Section {
     /** A symbol may be dropped early in the first session after a long weekend. */
     private static final int MOST_DAYS_SINCE_BUSY = 5;
 
-    // Two weekdays on which its market was seen to be open are enough. With nothing to show that, up to three may be holidays.
+    // Two weekdays on which its market was seen to be open are enough. With nothing to show that, up to three may be
+    // holidays.
     private static final int POINTS_IF_OPEN = 2;
     private static final int TOO_MANY_POINTS = 4;
 
@@ -69,13 +70,17 @@ public final class MissedSessions implements Section {
         long today = JournalDays.dayAt(nowNs);
         Map<Market, List<Integer>> busy = new HashMap<>();
         state.instruments.forEachListed(id -> {
-            if (!state.instruments.isOption(id) && state.prices.unmentioned.isFed(id) && !state.adjustments.isSettled(id)) {
+            if (!state.instruments.isOption(id)
+                    && state.prices.unmentioned.isFed(id)
+                    && !state.adjustments.isSettled(id)) {
                 if (state.instruments.latestTickNs(id) >= beforeNs - beforeNs % HOUR_NS) {
                     countHour(id, day);
                 }
                 if (today > day && wasBusy(id) && !areTooMany(id)) {
                     Terms terms = state.instruments.get(id).terms();
-                    busy.computeIfAbsent(new Market(terms.feed(), terms.currency(), terms.kind()), _ -> new ArrayList<>()).add(id);
+                    busy.computeIfAbsent(
+                                    new Market(terms.feed(), terms.currency(), terms.kind()), _ -> new ArrayList<>())
+                            .add(id);
                 }
             }
         });
@@ -103,7 +108,8 @@ public final class MissedSessions implements Section {
     }
 
     private void countMissed(List<Integer> market, long firstDay, long today) {
-        boolean wasOpen = 2 * market.stream().filter(id -> tickedDay(id) >= firstDay).count() >= market.size();
+        boolean wasOpen =
+                2 * market.stream().filter(id -> tickedDay(id) >= firstDay).count() >= market.size();
         for (int id : market) {
             long weekdays = LongStream.range(Math.max(firstDay, tickedDay(id) + 1), today)
                     .filter(day -> LocalDate.ofEpochDay(day).getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0)

@@ -37,7 +37,7 @@ public final class QuietPrices {
     private static final List<Reason.Cause> CAUSES = List.of(Reason.Cause.QUIET_PRICE, Reason.Cause.NO_EXPIRY);
 
     public final MissedSessions missedSessions;
- private final Sections state;
+    private final Sections state;
 
     /** The same as the doubts. */
     private final BitSet quiet = new BitSet();
@@ -49,7 +49,7 @@ public final class QuietPrices {
 
     QuietPrices(Sections state) {
         this.state = state;
- missedSessions = new MissedSessions(state);
+        missedSessions = new MissedSessions(state);
         state.versions.onActivation(RuleChange.QUIET_PRICES_AGE, () -> state.instruments.forEachListed(this::review));
         state.versions.onActivation(RuleChange.QUIET_LIMITS, () -> state.instruments.forEachListed(this::review));
     }
@@ -64,7 +64,7 @@ public final class QuietPrices {
     }
 
     void afterEpoch(Epoch epoch, long beforeNs) {
- missedSessions.timeMovedFrom(beforeNs);
+        missedSessions.timeMovedFrom(beforeNs);
         if (JournalDays.dayAt(beforeNs) != JournalDays.dayAt(state.calendar.nowNs())) {
             state.instruments.forEachListed(this::review);
         } else if (!quiet.isEmpty() || !limited.isEmpty()) {
@@ -105,7 +105,7 @@ public final class QuietPrices {
     void forget(int id) {
         quiet.clear(id);
         limited.clear(id);
- missedSessions.forget(id);
+        missedSessions.forget(id);
     }
 
     private Reason.@Nullable Cause causeOf(int id) {
