@@ -12,7 +12,7 @@ public final class EarlyExercise {
 
     private EarlyExercise() {}
 
-    /** @param move the stress move of the underlying, whose price is above zero */
+    /** The underlying's price must be above zero, and the move is its stress move. */
     public static boolean matters(Payoff payoff, double price, double move, Supplier<OptionCurve> model) {
         double stressed = Math.max(0, price + payoff.sign() * move);
         double interest = payoff.strike() * (1 - payoff.discount());
