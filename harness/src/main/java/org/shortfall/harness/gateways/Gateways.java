@@ -20,6 +20,7 @@ import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.harness.workload.Workload;
+import org.shortfall.harness.workload.WorkloadAccounts;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.transport.Tls;
 
@@ -57,6 +58,32 @@ public final class Gateways {
         this.site = site;
         this.onWrong = onWrong;
         tls = folder.config().tls() ? Tls.forHttpClient(folder) : null;
+    }
+
+    /** The same sessions, for a cluster that has other accounts too. A gap in a session that lists none rightly flags them all. */
+    public static List<FixSession> sessionsListingTheirAccounts() {
+        return FIX_SESSIONS.stream()
+                .map(each -> new FixSession(
+                        each.source(),
+                        each.fixVersion(),
+                        each.senderCompId(),
+                        each.targetCompId(),
+                        each.account(),
+                        each.instrumentTag(),
+                        each.bookTag(),
+                        each.timeZone(),
+                        each.dictionary(),
+                        each.priceScale(),
+                        each.priceScales(),
+                        each.copy(),
+                        each.resends(),
+                        each.hours(),
+                        each.holidays(),
+                        List.of(WorkloadAccounts.PREFIX + "*"),
+                        each.spreads(),
+                        each.monthlyOptions(),
+                        each.dial()))
+                .toList();
     }
 
     /** Refuses a run that the cluster's FIX sessions could not take. */

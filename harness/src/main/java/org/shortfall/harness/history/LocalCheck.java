@@ -58,8 +58,8 @@ public record LocalCheck(
     /** Copies the nodes' logs to {@code logs}, if it is given. */
     public CheckReport run(LocalCluster.Options clusterOptions, @Nullable Path logs) throws IOException {
         progress.accept("Starting " + clusterOptions.describeProcesses());
-        try (LocalCluster cluster =
-                LocalCluster.start(clusterOptions, route().isFix() ? Gateways.FIX_SESSIONS : List.of())) {
+        try (LocalCluster cluster = LocalCluster.start(
+                clusterOptions, route().isFix() ? Gateways.sessionsListingTheirAccounts() : List.of())) {
             try {
                 return run(cluster);
             } finally {

@@ -11,7 +11,7 @@ import org.shortfall.model.Method;
 public final class WorkloadAccounts {
     public static final int LARGEST = 0;
 
-    private static final String PREFIX = "ACC";
+    public static final String PREFIX = "ACC";
     public static final int MAX_BOOKS = 64;
     private static final String[] BOOK_NAMES = IntStream.range(0, MAX_BOOKS)
             .mapToObj(book -> book == 0 ? "" : "desk-" + book)
