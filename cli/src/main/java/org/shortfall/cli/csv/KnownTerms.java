@@ -49,11 +49,12 @@ final class KnownTerms {
     }
 
     boolean isAtItsPrice(Input input) {
-        return input instanceof OpeningPosition position
-                && position.price() instanceof Long price
-                && priceOf(position.instrument()) instanceof Long known
-                && known > 0
-                && isNear(price, position.instrument(), CLOSE_FACTOR);
+        if (!(input instanceof OpeningPosition position)) {
+            return false;
+        }
+        Long price = position.price();
+        Long known = priceOf(position.instrument());
+        return price != null && known != null && known > 0 && isNear(price, position.instrument(), CLOSE_FACTOR);
     }
 
     private boolean fitPosition(OpeningPosition position) {
