@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import org.shortfall.model.Timing;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,10 @@ final class Omissions {
     private final DeskState desk;
     private final FeedIntake intake;
     private final Map<Integer, Heard> byPeer = new HashMap<>();
+
+    /** A silent peer's last report goes with the watermarks that it relayed, so it is kept for as long as they could be fresh. */
+    private final Map<Integer, Heard> lastByPeer = new HashMap<>();
+
     private Omitted own = new Omitted(0, new BitSet());
     private long reviewedAtNs;
     private long lateFeeds;
@@ -51,7 +56,9 @@ final class Omissions {
 
     /** A new question is answered at once, because the feed's watermark waits for the answer. */
     void heard(int peer, Omitted omitted, long nowNs) {
-        Heard before = byPeer.put(peer, new Heard(omitted, nowNs));
+        Heard heard = new Heard(omitted, nowNs);
+ lastByPeer.put(peer, heard);
+ Heard before = byPeer.put(peer, heard);
         if (!omitted.instruments().isEmpty()
                 && (before == null || before.omitted.instruments().isEmpty())) {
             review(nowNs);
@@ -67,12 +74,12 @@ final class Omissions {
     }
 
     boolean isEmpty() {
-        return byPeer.isEmpty() && own.instruments().isEmpty();
+        return lastByPeer.isEmpty() && own.instruments().isEmpty();
     }
 
     /** The feed's instruments that a site, which may be this one, is known to lack. */
     BitSet lackedAt(int site, int feed) {
-        Heard heard = byPeer.get(site);
+ Heard heard = lastByPeer.get(site);
         Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
         return omitted == null ? new BitSet() : desk.mentions.namedAmong(omitted.instruments(), feed);
     }
@@ -128,7 +135,8 @@ final class Omissions {
     private void review(long nowNs) {
         reviewedAtNs = nowNs;
         byPeer.values().removeIf(heard -> nowNs - heard.atNs >= PATIENCE_NS);
-        boolean wasLacking = lackingFeeds != 0;
+        lastByPeer.values().removeIf(heard -> nowNs - heard.atNs >= 2 * Timing.FRESH_NS);
+ boolean wasLacking = lackingFeeds != 0;
         reviewOwn(nowNs);
         BitSet anywhere = (BitSet) own.instruments().clone();
         byPeer.values().forEach(heard -> anywhere.or(heard.omitted.instruments()));

@@ -154,12 +154,16 @@ final class Timekeeper {
                 new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.wallOffsetNs(), epochIntervalNs).encode());
     }
 
-    /** Until a replica answers, the first witness to do so votes, from this replica's own place among the peers. */
+    /** Until a replica answers, a witness at each other site votes in its replica's place, for as long as it goes on answering. */
     void onPong(int member, Pong pong, long nowNs) {
         boolean isWitness = member >= peers.length;
-        int peer = isWitness ? options.self() : member;
+        int peer = member % peers.length;
+        if (!isWitness && !hasHeardReplica && pong.ping().boot() == options.bootId()) {
+            hasHeardReplica = true;
+            Arrays.fill(peers, null);
+        }
         PeerClock known = peers[peer];
-        if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot()))) {
+        if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot() && known.wasHeardSince(nowNs - 2 * IDLE_PING_EVERY_NS)))) {
             return;
         }
         boolean overtaken =
@@ -176,10 +180,7 @@ final class Timekeeper {
                 heardFirst(first.earliestAnchorNs(own.anchorNs()));
             }
         }
-        if (!isWitness) {
-            hasHeardReplica = true;
-            peers[options.self()] = null;
-        }
+        
         checked = true;
         vote(nowNs);
     }
@@ -214,7 +215,7 @@ final class Timekeeper {
         PeerClock known = peers[peer];
         return nowNs - pingedAtNs <= 2 * PING_EVERY_NS
                 && nowNs - pingingOftenSinceNs >= forNs
-                && (known == null || !known.wasHeardSince(nowNs - forNs));
+                && (known == null || !hasHeardReplica || !known.wasHeardSince(nowNs - forNs));
     }
 
     /** Null until the peer has answered. */
