@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import static org.shortfall.prices.FakeShard.C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.prices.FakeShard.A;
 import static org.shortfall.prices.FakeShard.B;
@@ -7,7 +8,8 @@ import static org.shortfall.prices.FakeShard.B;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Limits;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -19,8 +21,9 @@ class StalledReportTest {
     private final FakeShard shard = new FakeShard(1);
     private long sequence;
 
-    @Test
-    void itsWatermarkCoversNoMoreOnceTheSiteHasStalled() {
+    @ParameterizedTest
+ @ValueSource(ints = {60, 80, 100, 120, 140, 160})
+ void itsWatermarkCoversNoMoreOnceTheSiteHasStalled(int afterMs) {
         IntStream.range(0, INSTRUMENTS).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
         shard.time.runMs(100);
         publishAtB(INSTRUMENTS, 600);
@@ -28,10 +31,11 @@ class StalledReportTest {
         shard.time.runMs(1_000);
 
         shard.site(A).applyLagNs = 300 * Durations.MS;
-        publishAtB(1, 100);
+ shard.site(B).applyLagNs = 300 * Durations.MS;
+        publishAtB(1, afterMs);
         shard.messageLoss = 1;
         for (int ms = 0; ms < 600; ms++, shard.time.runMs(1)) {
-            assertThat(shard.site(B).holdersAgeMs(INSTRUMENTS - 1)).isGreaterThan(Limits.FRESH_MS);
+            assertThat(shard.site(C).holdersAgeMs(INSTRUMENTS - 1)).isGreaterThan(Limits.FRESH_MS);
         }
     }
 
