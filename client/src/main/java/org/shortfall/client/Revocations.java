@@ -1,10 +1,10 @@
 package org.shortfall.client;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.shortfall.model.IssueToken;
 import org.shortfall.protocol.service.Query;
@@ -32,10 +32,12 @@ public final class Revocations {
         CompletableFuture<Boolean> heard =
                 needsLeader ? new CompletableFuture<>() : CompletableFuture.completedFuture(true);
         int shards = anySite.cluster().shardCount();
-        boolean mayGoOn = needsLeader && IntStream.rangeClosed(1, shards).anyMatch(shard -> !silenceOf(shard).hasLasted(System.nanoTime()));
+        boolean mayGoOn = needsLeader
+                && IntStream.rangeClosed(1, shards)
+                        .anyMatch(shard -> !silenceOf(shard).hasLasted(System.nanoTime()));
         CompletableFuture<?>[] replies = IntStream.rangeClosed(1, shards)
                 .mapToObj(shard -> ask(shard, query, consistency, mayGoOn, isRevoked -> {
- if (isRevoked) {
+                    if (isRevoked) {
                         cleared.complete(false);
                     }
                     heard.complete(true);
@@ -45,8 +47,8 @@ public final class Revocations {
             if (heard.isDone()) {
                 cleared.complete(true);
             } else if (failure != null) {
- cleared.completeExceptionally(failure);
- }
+                cleared.completeExceptionally(failure);
+            }
         });
         CompletableFuture.delayedExecutor(PATIENCE_MS, TimeUnit.MILLISECONDS).execute(() -> {
             var _ = heard.thenAccept(cleared::complete);
@@ -58,18 +60,20 @@ public final class Revocations {
      * Completes once the shard need no longer be waited for. One that has long been silent would otherwise delay every message of
      * a feed, and so make the other shards stale.
      */
-    private CompletableFuture<?> ask(int shard, Query.Revoked query, Consistency consistency, boolean mayGoOn, Consumer<Boolean> word) {
+    private CompletableFuture<?> ask(
+            int shard, Query.Revoked query, Consistency consistency, boolean mayGoOn, Consumer<Boolean> word) {
         ShardSilence silence = silenceOf(shard);
         long nowNs = System.nanoTime();
         boolean isAwaited = !mayGoOn || !silence.hasLasted(nowNs);
         if ((!consistency.isStaleOk() && silence.ask(nowNs)) || isAwaited) {
-            CompletableFuture<?> reply = anySite.query(shard, query, consistency).thenAccept(revoked -> {
-                // A node with no leader answers a stale question, and its shard is silent all the same.
- if (!consistency.isStaleOk()) {
- silence.answered();
- }
-                word.accept(revoked.value());
-            });
+            CompletableFuture<?> reply = anySite.query(shard, query, consistency)
+                    .thenAccept(revoked -> {
+                        // A node with no leader answers a stale question, and its shard is silent all the same.
+                        if (!consistency.isStaleOk()) {
+                            silence.answered();
+                        }
+                        word.accept(revoked.value());
+                    });
             if (isAwaited) {
                 return reply;
             }

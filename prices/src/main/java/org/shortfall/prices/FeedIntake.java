@@ -190,7 +190,7 @@ final class FeedIntake {
         catalogue.feeds().forEach((name, bit) -> {
             LocalFeed feed = feeds.get(name);
             Watermark watermark = feed == null ? null : feed.watermark(bit, catalogue.assignments.digest(bit));
-            if (feed != null && watermark != null && !ties.isOpenOn(name, feed)) {
+            if (feed != null && watermark != null && !feed.hasGoneBack() && !ties.isOpenOn(name, feed)) {
                 watermarks.add(watermark);
             }
         });

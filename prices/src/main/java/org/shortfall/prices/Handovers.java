@@ -63,7 +63,7 @@ final class Handovers {
                 if (last != null
                         && !(isOwn && last.isOwn)
                         && each.timeNs() - last.watermark.timeNs() >= Coverage.MOST_BEHIND_NS
-                        && desk.time.bounds().isSlow(last.watermark.timeNs(), last.watermark.heardAtNs())) {
+                        && mayHaveAdmittedSlowTicks(last.watermark, nowNs)) {
                     guardedUntilNs = nowNs + Timing.FRESH_NS;
                 }
                 byFeed[each.feed()] = new Supply(each, isOwn, guardedUntilNs);
@@ -79,6 +79,12 @@ final class Handovers {
         }
         crossed.clear();
         return drops;
+    }
+
+    /** Beside a watermark that has stood still until it is stale, a slow copy does not look late either. */
+    private boolean mayHaveAdmittedSlowTicks(Watermark watermark, long nowNs) {
+        TimeBounds bounds = desk.time.bounds();
+        return bounds.isSlow(watermark.timeNs(), watermark.heardAtNs()) || !bounds.isFresh(watermark, nowNs);
     }
 
     /** The journal's is the later one if another site has led since. */

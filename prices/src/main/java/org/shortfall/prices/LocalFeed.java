@@ -145,6 +145,11 @@ final class LocalFeed {
         return bounds.isSlow(messageWatermarkNs, advancedAtNs);
     }
 
+    /** A replay may have replaced a price that the copy's watermark covers, and that was still being withheld. */
+    boolean hasGoneBack() {
+        return messageWatermarkNs < watermarkNs;
+    }
+
     boolean isReplaying() {
         return messageWatermarkNs < Math.max(watermarkNs, replayEndNs);
     }

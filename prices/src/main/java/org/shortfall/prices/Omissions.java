@@ -1,12 +1,12 @@
 package org.shortfall.prices;
 
-import org.shortfall.model.Timing;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.PeerMessage.Omitted;
 import org.shortfall.protocol.Watermark;
 
@@ -57,8 +57,8 @@ final class Omissions {
     /** A new question is answered at once, because the feed's watermark waits for the answer. */
     void heard(int peer, Omitted omitted, long nowNs) {
         Heard heard = new Heard(omitted, nowNs);
- lastByPeer.put(peer, heard);
- Heard before = byPeer.put(peer, heard);
+        lastByPeer.put(peer, heard);
+        Heard before = byPeer.put(peer, heard);
         if (!omitted.instruments().isEmpty()
                 && (before == null || before.omitted.instruments().isEmpty())) {
             review(nowNs);
@@ -79,7 +79,7 @@ final class Omissions {
 
     /** The feed's instruments that a site, which may be this one, is known to lack. */
     BitSet lackedAt(int site, int feed) {
- Heard heard = lastByPeer.get(site);
+        Heard heard = lastByPeer.get(site);
         Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
         return omitted == null ? new BitSet() : desk.mentions.namedAmong(omitted.instruments(), feed);
     }
@@ -136,7 +136,7 @@ final class Omissions {
         reviewedAtNs = nowNs;
         byPeer.values().removeIf(heard -> nowNs - heard.atNs >= PATIENCE_NS);
         lastByPeer.values().removeIf(heard -> nowNs - heard.atNs >= 2 * Timing.FRESH_NS);
- boolean wasLacking = lackingFeeds != 0;
+        boolean wasLacking = lackingFeeds != 0;
         reviewOwn(nowNs);
         BitSet anywhere = (BitSet) own.instruments().clone();
         byPeer.values().forEach(heard -> anywhere.or(heard.omitted.instruments()));

@@ -163,7 +163,11 @@ final class Timekeeper {
             Arrays.fill(peers, null);
         }
         PeerClock known = peers[peer];
-        if (isWitness && (hasHeardReplica || (known != null && known.latest().boot() != pong.boot() && known.wasHeardSince(nowNs - 2 * IDLE_PING_EVERY_NS)))) {
+        if (isWitness
+                && (hasHeardReplica
+                        || (known != null
+                                && known.latest().boot() != pong.boot()
+                                && known.wasHeardSince(nowNs - 2 * IDLE_PING_EVERY_NS)))) {
             return;
         }
         boolean overtaken =
@@ -180,7 +184,7 @@ final class Timekeeper {
                 heardFirst(first.earliestAnchorNs(own.anchorNs()));
             }
         }
-        
+
         checked = true;
         vote(nowNs);
     }

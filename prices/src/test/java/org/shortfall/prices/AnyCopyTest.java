@@ -116,7 +116,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069})
+    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069, 14418, 19769})
     void soItIsWhenAnImageCrossesALateCopysTick(long seed) {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }

@@ -1,9 +1,9 @@
 package org.shortfall.prices;
 
-import static org.shortfall.prices.FakeShard.C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.prices.FakeShard.A;
 import static org.shortfall.prices.FakeShard.B;
+import static org.shortfall.prices.FakeShard.C;
 
 import java.util.Arrays;
 import java.util.List;
@@ -22,8 +22,8 @@ class StalledReportTest {
     private long sequence;
 
     @ParameterizedTest
- @ValueSource(ints = {60, 80, 100, 120, 140, 160})
- void itsWatermarkCoversNoMoreOnceTheSiteHasStalled(int afterMs) {
+    @ValueSource(ints = {60, 80, 100, 120, 140, 160})
+    void itsWatermarkCoversNoMoreOnceTheSiteHasStalled(int afterMs) {
         IntStream.range(0, INSTRUMENTS).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
         shard.time.runMs(100);
         publishAtB(INSTRUMENTS, 600);
@@ -31,7 +31,7 @@ class StalledReportTest {
         shard.time.runMs(1_000);
 
         shard.site(A).applyLagNs = 300 * Durations.MS;
- shard.site(B).applyLagNs = 300 * Durations.MS;
+        shard.site(B).applyLagNs = 300 * Durations.MS;
         publishAtB(1, afterMs);
         shard.messageLoss = 1;
         for (int ms = 0; ms < 600; ms++, shard.time.runMs(1)) {
@@ -43,7 +43,7 @@ class StalledReportTest {
     private void publishAtB(int named, int forMs) {
         publish(true, IntStream.of(0));
         publish(false, IntStream.range(1, named).filter(id -> id % 2 == 0));
- publish(false, IntStream.range(1, named).filter(id -> id % 2 == 1));
+        publish(false, IntStream.range(1, named).filter(id -> id % 2 == 1));
         for (int ms = 0; ms < forMs; ms++, shard.time.runMs(1)) {
             publish(false, IntStream.empty());
         }
@@ -55,6 +55,8 @@ class StalledReportTest {
         long[] timesNs = new long[ids.length];
         Arrays.fill(prices, 90);
         Arrays.fill(timesNs, shard.time.nowNs);
-        shard.site(B).publish(FeedMessage.whole("main", ++sequence, isImage, shard.time.nowNs, new Ticks(ids, List.of(), prices, timesNs)));
+        shard.site(B)
+                .publish(FeedMessage.whole(
+                        "main", ++sequence, isImage, shard.time.nowNs, new Ticks(ids, List.of(), prices, timesNs)));
     }
 }

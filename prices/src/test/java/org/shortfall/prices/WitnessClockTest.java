@@ -18,7 +18,8 @@ import org.shortfall.protocol.Epoch;
 class WitnessClockTest implements PriceDesk.Output {
     private final FakeShard clocks = new FakeShard(1);
     private final Map<Integer, WitnessClock> witnesses = new TreeMap<>();
-    private final PriceDesk desk = new PriceDesk(new PriceDesk.Options(A, 3, 1), Runnable::run, clocks.site(A), () -> 0, this);
+    private final PriceDesk desk =
+            new PriceDesk(new PriceDesk.Options(A, 3, 1), Runnable::run, clocks.site(A), () -> 0, this);
 
     @BeforeEach
     void startASlowWitness() {
@@ -52,7 +53,10 @@ class WitnessClockTest implements PriceDesk.Output {
     @Override
     public void send(int member, byte[] message) {
         if (witnesses.containsKey(member)) {
-            witnesses.get(member).answer(message).ifPresent(pong -> clocks.time.after(MS, () -> desk.fromPeer(member, pong)));
+            witnesses
+                    .get(member)
+                    .answer(message)
+                    .ifPresent(pong -> clocks.time.after(MS, () -> desk.fromPeer(member, pong)));
         }
     }
 
