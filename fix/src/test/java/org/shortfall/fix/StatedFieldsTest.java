@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.time.LocalDate;
@@ -212,6 +213,59 @@ class StatedFieldsTest extends BookerFixture {
         correctOneLeg();
         book(spread("17=B|150=H|19=S" + LEGS));
         assertHolds();
+    }
+
+    @Test
+    void legsThatAllCostNothingAreBookedOnlyIfTheirSpreadDoes() {
+        String free = "|555=2|600=ACME-P50|624=1|623=1|637=0|600=ACME-P40|624=2|623=1|637=0.00";
+        declare("summaries");
+        assertThat(book(spread("17=S|31=2" + free))).containsExactly(Result.REJECTED);
+        assertFlagged();
+        assertThat(book(spread("17=T" + free))).containsExactly(Result.SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"17=C|150=G|19=S|32=4", "17=T|32=4|14=4|151=0"})
+    void anOrdersLegQuantitiesAreNotBookedAgainstEveryRatio(String fewer) {
+        String ordered = LEGS.replace("623=1", "623=1|687=10").replace("623=2", "623=2|687=20");
+        declare("summaries");
+        book(spread("17=S" + ordered));
+        assertHolds("ACME 10", "BETA -20");
+        book(spread(fewer + ordered));
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
+    @Test
+    void legQuantitiesStandIfOneRatioOrTheOrdersQuantityBearsThemOut() {
+        String inRoundLots = LEGS.replace("623=1", "623=1|687=1000");
+        declare("summaries");
+        book(spread("17=S" + inRoundLots.replace("623=2", "623=2|687=20")));
+        book(spread("17=T|38=10" + inRoundLots.replace("623=2", "623=2|687=2000")));
+        assertHolds("ACME 2000", "BETA -2020");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A correction's charge of zero replaces all of its trade's charges",
+            withExceptions = AssertionError.class)
+    void aCorrectionsCommissionOfZeroDoesNotSilentlyGiveBackAccruedInterest() {
+        book(report("17=1|55=NOTE|167=CORP|12=0|159=2"));
+        book(report("17=C|150=G|19=1|55=NOTE|167=CORP|12=0|" + at(0, "12:00:01")));
+        if (!cluster.margin(account).incomplete()) {
+            assertEquity("-2");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "NetMoney leaves no condition for a later definition to meet",
+            withExceptions = AssertionError.class)
+    void netMoneyIsComparedOnceItsBondIsDefined() {
+        book(report("17=1|55=NEW-NOTE|167=CORP|32=1000|118=520"));
+        cluster.client
+                .submit(terms("NEW-NOTE", Kind.BOND, 50, "0.01", null, 0, "USD"))
+                .join();
+        assertFlagged("NEW-NOTE 1000");
     }
 
     private String correctOneLeg() {

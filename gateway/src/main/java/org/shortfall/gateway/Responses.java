@@ -16,6 +16,7 @@ import io.netty.util.AsciiString;
 final class Responses {
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+    private static final AsciiString PROXY_BUFFERING = AsciiString.cached("x-accel-buffering");
 
     /** Only this node's files and calls; and the browser refuses to turn any string into markup or script. */
     private static final String PAGE_POLICY = "default-src 'self'; base-uri 'none'; form-action 'none';"
@@ -55,6 +56,8 @@ final class Responses {
     private static HttpResponse headOf(HttpReply.Chunked reply, boolean mayChunk) {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers().add(HttpHeaderNames.CONTENT_TYPE, reply.contentType());
+        // nginx may otherwise hold events back until its buffer is full.
+        head.headers().add(PROXY_BUFFERING, "no");
         HttpUtil.setTransferEncodingChunked(head, mayChunk);
         return head;
     }

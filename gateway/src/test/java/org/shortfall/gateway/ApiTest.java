@@ -321,7 +321,7 @@ class ApiTest {
             HttpCluster.await(() -> raw("HEAD /v1/export/cash HTTP/1.1").startsWith("HTTP/1.1 200"));
         }
         assertThat(raw("HEAD /v1/shortfalls/stream HTTP/1.1"))
-                .contains("text/event-stream")
+                .contains("text/event-stream", "\nx-accel-buffering: no\r")
                 .endsWith("\r\n\r\n");
         assertThat(raw("HEAD /v1/fills HTTP/1.1")).startsWith("HTTP/1.1 405").contains("\nallow: POST\r");
         assertThat(raw("PUT /v1/accounts HTTP/1.1")).contains("\nallow: GET, HEAD, POST\r");

@@ -16,7 +16,8 @@ record Legs(Heading heading, Securities securities) {
     /** Empty if the summary only describes the spread, and gives no leg a price. */
     List<Execution> read() {
         Tags report = heading.report();
-        if (!report.has(Field.LEG_LAST_PX)) {
+        boolean hasOnlyNetPrice = report.states(Field.LAST_PX) && !report.states(Field.LEG_LAST_PX);
+        if (!report.has(Field.LEG_LAST_PX) || hasOnlyNetPrice) {
             return List.of();
         }
         List<Tags> legs = report.group(Field.NO_LEGS, Field.LEG_SYMBOL);
@@ -25,6 +26,10 @@ record Legs(Heading heading, Securities securities) {
         }
         if (!otherAccounts().isEmpty()) {
             throw new InvalidInputException("a leg is for another account than its summary");
+        }
+        if (!report.has(Field.ORDER_QTY) && legs.stream().allMatch(this::contradictsItsRatio)) {
+            throw new InvalidInputException("no leg's %s is its ratio of %s, so those may be the whole order's"
+                    .formatted(Field.LEG_QTY, Field.LAST_QTY));
         }
         // A bust finds its legs by their numbers, so it need not show their sides.
         boolean isBust = heading.event() == Event.BUST;
@@ -100,10 +105,21 @@ record Legs(Heading heading, Securities securities) {
             return leg.number(Field.LEG_QTY);
         }
         if (leg.has(Field.LEG_RATIO_QTY)) {
-            return leg.number(Field.LEG_RATIO_QTY).multiply(report.number(Field.LAST_QTY));
+            return sizeByRatio(leg);
         }
         throw new InvalidInputException(
                 "a leg of a partial fill needs " + Field.LEG_LAST_QTY + " or " + Field.LEG_RATIO_QTY);
+    }
+
+    private boolean contradictsItsRatio(Tags leg) {
+        return heading.form() != Heading.Form.TRADE_CAPTURE
+                && !leg.states(Field.LEG_LAST_QTY)
+                && leg.states(Field.LEG_RATIO_QTY)
+                && statedSize(leg).compareTo(sizeByRatio(leg)) != 0;
+    }
+
+    private BigDecimal sizeByRatio(Tags leg) {
+        return leg.number(Field.LEG_RATIO_QTY).multiply(heading.report().number(Field.LAST_QTY));
     }
 
     private boolean fillsWholeOrder() {
