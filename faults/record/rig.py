@@ -56,7 +56,7 @@ def seconds_of(text: str) -> float:
 
 
 def position(token: str, shard: int) -> int:
-    return int(token.split("-")[1 + shard], 36)
+    return int(token.split("-")[1 + shard].rstrip("_"), 36)
 
 
 def scope(roles: Iterable[str]) -> Json:

@@ -7,3 +7,4 @@
 - **Test:** `StatementsTest.aLaterBustLeavesAnUnpaidDividendOutOfPastCash` and `aPastThatALaterMergerHidesIsFlagged`.
 - **Cost:** Some right rows are flagged too: those of a target's holders who made no later trade, and those with a bust across an action.
 - **Guessed wrong:** That the ledger's mark covered every merger. One with no ratio leaves no record in a lot, so the target's shares were shown as the buyer's with no mark. All who hold such a buyer are now flagged. Exact rows would need a replay from before the merger, which was not tried.
+  The first fix of the cash left the unpaid dividend in what a bust adds to a statement, which would have held back one that has the bust.

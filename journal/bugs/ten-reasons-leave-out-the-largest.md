@@ -14,5 +14,6 @@
   At that rate a crash's 40,000 shortfalls take a third of a second of processor time for each list, while answers turn stale at 250 ms. It was not kept: the order of the reasons is not worth that risk to a list in a crash.
 - **Weighed by reading:**
   - Ranking by a size that is fixed when the doubt is raised, and keeping the result until a fill changes it. Valuations would stay cheap, so this is the one to try next. The size must go into the snapshot and the reference rules, and it can differ from the stake that `doubts` gives.
+    A size that is fixed for each instrument would not help, since the accounts differ by their quantities. The engine tells the doubts only when a position changes sides, so ranking by quantity needs new work for each fill.
   - Ranking only in a read of one account. Reads, lists and `recompute` would then differ at one tag.
 - **Test:** `faults/clients/reasons_leave_out_largest_doubt`.

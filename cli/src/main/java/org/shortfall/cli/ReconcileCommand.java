@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.StatementFiles.Source;
 import org.shortfall.client.Break;
 import org.shortfall.client.Reconciler;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.Statement;
@@ -99,9 +100,10 @@ final class ReconcileCommand extends Subcommand {
             }
             Instant cutOff = stated.orElse(startedAt);
             Reconciler reconciler = new Reconciler(cluster);
-            List<Break> breaks = apply
-                    ? book(reconciler, statement, cutOff)
-                    : reconciler.compare(statement, cutOff).value();
+            Seen<List<Break>> seen =
+                    apply ? book(reconciler, statement, cutOff) : reconciler.compare(statement, cutOff);
+            ReadOptions.printIfStale(seen, err());
+            List<Break> breaks = seen.value();
             try (TableWriter table = new TableWriter(out(), StatementViews.BREAK_FIELDS)) {
                 breaks.forEach(each -> table.write(StatementViews.cells(each)));
             }
@@ -133,11 +135,11 @@ final class ReconcileCommand extends Subcommand {
         err().println(found + ".");
     }
 
-    private List<Break> book(Reconciler reconciler, Statement statement, Instant cutOff) {
+    private Seen<List<Break>> book(Reconciler reconciler, Statement statement, Instant cutOff) {
         String file = "statement " + positions.getFileName();
         String why = reason != null ? reason : file.substring(0, Math.min(file.length(), Limits.MAX_NAME_LENGTH));
         try {
-            return reconciler.apply(statement, cutOff, operator, why).value();
+            return reconciler.apply(statement, cutOff, operator, why);
         } catch (ShortfallException e) {
             throw e.reason() != ShortfallException.Reason.UNAVAILABLE
                     ? e

@@ -71,6 +71,7 @@ class DisasterIT {
             Path statement =
                     Files.writeString(scratch.resolve("statement.csv"), "account,instrument,quantity\nA,ACME," + all);
             cluster.output("reconcile", statement, "--as-of", Instant.now());
+            assertThat(cluster.run("reconcile", statement).err()).contains("STALE: the shard was recovered");
             assertThat(cluster.output("token", "list")).containsPattern("desk .*revoked");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "all was sent again");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "the first shard has none open");

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,10 +21,10 @@ import org.shortfall.model.CutOff;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Times;
-import org.shortfall.model.Token;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Query;
@@ -41,7 +42,12 @@ public final class Reconciler {
 
     private static final int CUT_OFFS_AT_ONCE = 1024;
 
-    private record Compared(String account, long position, boolean halfLoaded, Comparison comparison) {}
+    private record Compared(
+            SortedMap<Integer, Reason> behind,
+            String account,
+            long position,
+            boolean halfLoaded,
+            Comparison comparison) {}
 
     private final ShortfallClient client;
 
@@ -61,8 +67,7 @@ public final class Reconciler {
 
     /** The breaks as of the cut-off, in order of account. Whatever is dated after it is left out. Nothing changes. */
     public Seen<List<Break>> compare(Statement statement, Instant cutOff) {
-        List<Compared> compared = compare(statement, statement.accounts(), Times.toNs(cutOff), false);
-        return seen(compared.stream().flatMap(account -> account.comparison.breaks().stream()));
+        return seen(compare(statement, statement.accounts(), Times.toNs(cutOff), false));
     }
 
     /**
@@ -95,7 +100,7 @@ public final class Reconciler {
     }
 
     private Seen<List<Break>> bookBreaks(Statement statement, long cutOffNs, String operator, String reason) {
-        Map<String, List<Break>> booked = new HashMap<>();
+        Map<String, Compared> booked = new HashMap<>();
         Set<String> left = statement.accounts();
         for (int attempt = 0; !left.isEmpty(); attempt++) {
             if (attempt == MOST_ATTEMPTS) {
@@ -104,12 +109,12 @@ public final class Reconciler {
             }
             List<Compared> compared = compare(statement, left, cutOffNs, true);
             requireCallerWaits();
-            compared.forEach(account -> booked.putIfAbsent(account.account, account.comparison.breaks()));
+            compared.forEach(account -> booked.putIfAbsent(account.account, account));
             left = book(compared.stream()
                     .flatMap(account -> adjustments(account, cutOffNs, operator, reason).stream())
                     .toList());
         }
-        return seen(booked.values().stream().flatMap(List::stream));
+        return seen(booked.values());
     }
 
     /** A caller that has given up may book a corrected statement. If it still waits after a comparison, that comes later, and voids it. */
@@ -146,14 +151,10 @@ public final class Reconciler {
                         Consistency.CONFIRMED)));
         List<Compared> compared = new ArrayList<>();
         AtomicLong breaks = new AtomicLong();
-        asked.forEach((shard, inventory) -> compared.addAll(compare(
-                        statement,
-                        byShard.getOrDefault(shard, List.of()),
-                        await(inventory).value(),
-                        cutOffNs,
-                        toAdjust)
-                .map(account -> counted(account, breaks))
-                .toList()));
+        asked.forEach((shard, inventory) -> compared.addAll(
+                compare(statement, byShard.getOrDefault(shard, List.of()), await(inventory), cutOffNs, toAdjust)
+                        .map(account -> counted(account, breaks))
+                        .toList()));
         return compared;
     }
 
@@ -168,7 +169,8 @@ public final class Reconciler {
     }
 
     private static Stream<Compared> compare(
-            Statement statement, List<String> accounts, Inventory inventory, long cutOffNs, boolean toAdjust) {
+            Statement statement, List<String> accounts, Seen<Inventory> seen, long cutOffNs, boolean toAdjust) {
+        Inventory inventory = seen.value();
         Map<String, Inventory.Packed> defined = new HashMap<>();
         inventory.accounts().forEach(packed -> defined.put(packed.account(), packed));
         Function<String, Inventory.Article> articles = articlesOf(inventory);
@@ -182,6 +184,7 @@ public final class Reconciler {
             AccountStatement booked =
                     packed == null ? new AccountStatement(account, List.of(), new TreeMap<>()) : inventory.open(packed);
             return new Compared(
+                    seen.behind(),
                     account,
                     inventory.tag().position(),
                     packed != null && packed.halfLoaded(),
@@ -266,9 +269,12 @@ public final class Reconciler {
         return inConflict;
     }
 
-    private Seen<List<Break>> seen(Stream<Break> breaks) {
-        Token token = client.token();
-        return new Seen<>(breaks.sorted(Break.ORDER).toList(), token);
+    private Seen<List<Break>> seen(Collection<Compared> compared) {
+        SortedMap<Integer, Reason> behind = new TreeMap<>();
+        compared.forEach(account -> behind.putAll(account.behind));
+        Stream<Break> breaks = compared.stream().flatMap(account -> account.comparison.breaks().stream());
+
+        return new Seen<>(breaks.sorted(Break.ORDER).toList(), client.token(), List.of(), behind, System.nanoTime());
     }
 
     private static <T> T await(CompletableFuture<T> call) {

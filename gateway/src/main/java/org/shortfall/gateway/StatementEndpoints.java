@@ -124,6 +124,8 @@ record StatementEndpoints(
                 .with("breaks", objects)
                 .with("held_back", Break.accountsOf(breaks.value(), Break::heldBack))
                 .with("unpaid_dividends", Break.accountsOf(breaks.value(), Break::unpaidDividends))
+                .with("stale", breaks.isBehind())
+                .with("reasons", JsonViews.reasons(breaks.staleReasons()))
                 .with("token", call.after().merge(breaks.token())));
     }
 

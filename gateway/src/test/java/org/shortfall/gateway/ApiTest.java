@@ -78,7 +78,9 @@ class ApiTest {
     @Test
     void theReturnedTokenCoversEveryTokenGiven() throws Exception {
         Token empty = Token.parse(
-                cluster.post("a1", "/v1/fills", "[]").ok().get("token").asText());
+                        cluster.post("a1", "/v1/fills", "[]").ok().get("token").asText())
+                .confirmed(1)
+                .confirmed(2);
         String after = "?after=" + empty.including(1, 900_000) + "&after=" + empty.including(2, 800_000);
         assertThat(cluster.post("a1", "/v1/fills" + after, "[]")
                         .ok()

@@ -264,7 +264,7 @@ public final class FrozenHoldings {
                         || (keepsHistory && (!shown.isReconciled() || shown.amendedNs() != 0))
                         || !scratch.noted().of(copy).isEmpty(),
                 later.isInexact(account),
-                later.amendmentsOf(account, names.books()),
+                later.amendmentsOf(account, names.books(), payDates),
                 scratch.history().accruals(copy).entrySet().stream()
                         .filter(each -> payDates.isUnknownAt(each.getKey(), cutOffNs))
                         .map(each -> new Inventory.Accrued(

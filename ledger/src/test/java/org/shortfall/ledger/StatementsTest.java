@@ -304,6 +304,14 @@ class StatementsTest {
         desk.send(new FillBust("v", 2, fill, 110 * SECOND));
 
         assertThat(asOf(desk, CUT_OFF_NS)).isEqualTo(Map.of("USD", "14000", "X/", "100"));
+        assertThat(inventory(desk, CUT_OFF_NS)
+                        .accounts()
+                        .getFirst()
+                        .amendments()
+                        .getFirst()
+                        .cash())
+                .as("what a statement that has the bust adds")
+                .isEqualByComparingTo("6000");
         assertThat(asOf(desk, 115 * SECOND)).isEqualTo(Map.of("USD", "20000"));
     }
 

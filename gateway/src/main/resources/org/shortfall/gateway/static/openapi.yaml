@@ -1324,6 +1324,7 @@ components:
         reason: {$ref: "#/components/schemas/Name", description: Required to book}
     Breaks:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [as_of, breaks, held_back, unpaid_dividends, token]
       properties:
         as_of: {type: string, format: date-time}

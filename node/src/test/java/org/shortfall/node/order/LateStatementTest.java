@@ -173,7 +173,7 @@ class LateStatementTest {
     @Test
     void itMayLackTheDividendOfATradeThatWasBustedSince() {
         assertEnds(
-                Verdict.Kind.FLAGGED,
+                Verdict.Kind.RIGHT,
                 late(
                         List.of(THURSDAY + " statement"),
                         opening("BBB"),

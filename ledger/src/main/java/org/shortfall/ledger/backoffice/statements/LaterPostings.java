@@ -193,12 +193,12 @@ public final class LaterPostings implements PostingSink {
     }
 
     /** The account's later busts and corrections, as a statement that knew of them would count them. */
-    public List<Inventory.Amendment> amendmentsOf(int account, Names books) {
+    public List<Inventory.Amendment> amendmentsOf(int account, Names books, PayDates payDates) {
         Stream<Inventory.Amendment> cash = paidLate.getOrDefault(account, List.of()).stream()
                 .map(paid -> ofCash(nameOfCurrency(paid.currency()), paid.amount()));
         return Stream.concat(
                         amendments.getOrDefault(account, List.of()).stream()
-                                .flatMap(trade -> asOfTheCutOff(trade, books.name(trade.book()))),
+                                .flatMap(trade -> asOfTheCutOff(trade, books.name(trade.book()), payDates)),
                         cash)
                 .toList();
     }
@@ -211,7 +211,7 @@ public final class LaterPostings implements PostingSink {
         return new Inventory.Amendment("", currency, BigDecimal.ZERO, currency, amount);
     }
 
-    private Stream<Inventory.Amendment> asOfTheCutOff(Traded trade, String book) {
+    private Stream<Inventory.Amendment> asOfTheCutOff(Traded trade, String book, PayDates payDates) {
         int instrument = names.survivor(trade.instrument());
         Terms terms = market.listing(instrument).terms();
         Adjustment adjustment = adjustmentOf(instrument);
@@ -223,6 +223,9 @@ public final class LaterPostings implements PostingSink {
         PaidDividends paid = dividends.get(instrument);
         if (paid != null) {
             cash = cash.add(paid.onLot(traded, trade.timeNs())).subtract(paid.onLot(quantity, cutOffNs));
+        }
+        for (Map.Entry<Accrual, BigDecimal> due : accruedBy(trade, payDates).entrySet()) {
+            cash = cash.subtract(payDates.unpaidAt(due.getKey(), due.getValue(), cutOffNs));
         }
         if (adjustment.settlement() != null && wasSettled(instrument)) {
             cash = cash.add(adjustment.settlement().proceeds(quantity));
@@ -276,18 +279,25 @@ public final class LaterPostings implements PostingSink {
     /** Gives back what later amendments took from the dividends that the account was owed at the cut-off. */
     public void undoAccruals(int account, Book scratch, int copy, PayDates payDates) {
         for (Traded trade : amendedTrades.getOrDefault(account, List.of())) {
-            PaidDividends paid = dividends.get(trade.instrument());
-            if (paid != null) {
-                payDates.exBetween(trade.instrument(), trade.timeNs(), cutOffNs)
-                        .forEach(dividend -> scratch.history()
-                                .accrue(
-                                        copy,
-                                        new Accrual(dividend.exTimeNs(), trade.instrument()),
-                                        paid.worth(
-                                                dividend, Quantity.toBigDecimal(-trade.millionths()), trade.timeNs()),
-                                        paid.keptNs()));
-            }
+            // The last argument keeps every earlier accrual.
+            accruedBy(trade, payDates)
+                    .forEach((accrual, amount) ->
+                            scratch.history().accrue(copy, accrual, amount.negate(), accrual.exTimeNs()));
         }
+    }
+
+    /** The trade's share of each dividend that had gone ex by the cut-off. */
+    private Map<Accrual, BigDecimal> accruedBy(Traded trade, PayDates payDates) {
+        Map<Accrual, BigDecimal> shares = new HashMap<>();
+        PaidDividends paid = dividends.get(trade.instrument());
+        if (paid != null) {
+            payDates.exBetween(trade.instrument(), trade.timeNs(), cutOffNs)
+                    .forEach(dividend -> shares.merge(
+                            new Accrual(dividend.exTimeNs(), trade.instrument()),
+                            paid.worth(dividend, Quantity.toBigDecimal(trade.millionths()), trade.timeNs()),
+                            BigDecimal::add));
+        }
+        return shares;
     }
 
     private void addDividends(Book book, int account, int instrument, Function<PaidDividends, BigDecimal> owed) {
