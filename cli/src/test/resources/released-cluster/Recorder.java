@@ -72,27 +72,27 @@ public class Recorder {
                 "ACME-PUT,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15,140");
         repeatable(
                 "accounts",
-                "account,method,cash",
+                "account,method,cash,complete",
                 "FUND,rules,-70000",
                 "HEDGER,portfolio,-125000",
                 "WRITER,rules,12000",
                 "BEAR,rules,180000",
-                "EURO,rules,5000",
+                "EURO,rules,5000,true",
                 "OIL,rules,0",
-                "DESK,rules,10000",
-                "WAITING,rules,1000");
+                "DESK,rules,10000,true",
+                "WAITING,rules,1000,true");
         once("positions", "account,instrument,quantity,price", "OIL,NG,1,3");
         repeatable(
                 "positions",
-                "account,book,instrument,quantity",
-                "FUND,core,ACME,1200",
-                "FUND,overlay,ACME,-200",
-                "HEDGER,,ACME,1000",
-                "HEDGER,,ACME-PUT,10",
-                "WRITER,,ACME-CALL,-5",
-                "WRITER,,THIN-CALL,-2",
-                "BEAR,,THIN,-15000",
-                "OIL,,BILL,200");
+                "account,book,instrument,quantity,complete",
+                "FUND,core,ACME,1200,true",
+                "FUND,overlay,ACME,-200,true",
+                "HEDGER,,ACME,1000,true",
+                "HEDGER,,ACME-PUT,10,true",
+                "WRITER,,ACME-CALL,-5,true",
+                "WRITER,,THIN-CALL,-2,true",
+                "BEAR,,THIN,-15000,true",
+                "OIL,,BILL,200,true");
         ticks(
                 "ACME=147",
                 "ACME-CALL=4.20",
@@ -130,7 +130,11 @@ public class Recorder {
                 "corrections",
                 amendment + ",new_quantity,new_price",
                 "desk,3,oms,4,OIL,CL,2,70.25," + MONDAY + ",2,70.20");
-        repeatable("cash", "source,sequence,account,amount,currency", "bank,1,BEAR,30000,USD", "bank,2,EURO,10000,EUR");
+        repeatable(
+                "cash",
+                "source,sequence,account,amount,currency,purpose",
+                "bank,1,BEAR,30000,USD,deposit",
+                "bank,2,EURO,10000,EUR,deposit");
         repeatable(
                 "executions",
                 "source,trade_date,exec_id,account,side,instrument,quantity,price,time",
@@ -167,9 +171,9 @@ public class Recorder {
                 "actions,2,THIN,1,3," + now,
                 "actions,3,BERG,2,1,2199-01-01T00:00:00Z");
         ticks("ACME=21.50", "THIN=25");
-        once("instruments", "instrument,kind,price,long_rate,move_down", "ACME,stock,21,0.45,0.25");
-        once("overrides", "instrument,price,operator,reason", "BILL,90,kim,no quotes", "EUR,1.2,kim,bad fix");
-        once("releases", "instrument,operator,reason", "EUR,kim,it was right");
+        once("instruments", "instrument,kind,price,long_rate,move_down,stated_at", "ACME,stock,21,0.45,0.25," + Instant.now());
+        once("overrides", "instrument,price,operator,reason,stated_at", "BILL,90,kim,no quotes," + now, "EUR,1.2,kim,bad fix," + now);
+        once("releases", "instrument,operator,reason,stated_at", "EUR,kim,it was right," + Instant.now());
         repeatable("expiries", "instrument,price", "CL,61.50", "ACME-CALL,0");
     }
 

@@ -54,7 +54,7 @@ class UpgradeIT {
     private String undated;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.5.0-version-6"})
     void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
         Path release = RELEASES.resolve(version);
         undated = version.compareTo("0.3.0") >= 0 ? "undated_opening" : "";
@@ -74,7 +74,7 @@ class UpgradeIT {
                 aDropCopyThatHadNotLoggedOutIsMissed(version);
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold(version);
-                repeatsChangeNothing(version);
+                repeatsChangeNoFigure(version);
                 oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
@@ -149,7 +149,7 @@ class UpgradeIT {
         assertThat(site.firstEventAfter(record.get("cursor").asText())).isIn("gap", "enter", "leave", "flag");
     }
 
-    private void repeatsChangeNothing(String version) throws Exception {
+    private void repeatsChangeNoFigure(String version) throws Exception {
         for (JsonNode input : record.get("inputs")) {
             JsonNode rows = new ObjectMapper().readTree(input.get("body").asText());
             boolean isCash = input.get("path").asText().equals("/v1/cash");
