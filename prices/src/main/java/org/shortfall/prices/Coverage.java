@@ -26,7 +26,7 @@ final class Coverage {
     private record Copy(int site, Watermark watermark) {}
 
     /** A site has named new instruments of a feed, and the others have had no time to say that they lack them. */
-    private record Introduction(int site, int feed, long atNs) {}
+    private record Introduction(int site, int feed, long atNs, long reachedNs) {}
 
     private record Waiting(Introduction introduction, Mentions mentions) {}
 
@@ -60,8 +60,9 @@ final class Coverage {
             return;
         }
         if (desk.mentions.lacksAnyOf(mentions) || !keepsUp(desk.options.self(), feed, own, nowNs)) {
-            waiting.add(new Waiting(new Introduction(peer, feed, nowNs), mentions));
-            introduce(peer, feed, nowNs);
+            Introduction introduction = new Introduction(peer, feed, nowNs, reachedNs(peer, feed, own));
+            waiting.add(new Waiting(introduction, mentions));
+            introductions.add(introduction);
         }
     }
 
@@ -73,20 +74,24 @@ final class Coverage {
             Waiting each = rest.next();
             if (hasCaughtUp(each.introduction.site, each.introduction.feed, own, nowNs)) {
                 desk.mentions.heard(each.mentions);
-                introduce(each.introduction.site, each.introduction.feed, nowNs);
+                introductions.add(new Introduction(
+                        each.introduction.site, each.introduction.feed, nowNs, each.introduction.reachedNs));
                 rest.remove();
             }
         }
         int self = desk.options.self();
         for (int feed : desk.mentions.feedsToMention(nowNs)) {
-            boolean mayMention = hasCaughtUp(self, feed, own, nowNs);
+            // What a copy far behind the best one names would be dropped again in the next epoch.
+            boolean mayMention = hasCaughtUp(self, feed, own, nowNs)
+                    && (keepsUp(self, feed, own, nowNs)
+                            || timelyCopies(feed, own, nowNs).isEmpty());
             if (!mayMention) {
                 desk.mentions.muteAlso(feed);
             }
             if (mayMention
                     || (keepsUp(self, feed, own, nowNs)
                             && introductions.stream().noneMatch(each -> each.feed == feed))) {
-                introduce(self, feed, nowNs);
+                introductions.add(new Introduction(self, feed, nowNs, reachedNs(self, feed, own)));
             }
         }
     }
@@ -97,9 +102,13 @@ final class Coverage {
                 || watermarksOf(site, own).stream().anyMatch(each -> each.feed() == feed && each.timeNs() >= neededNs);
     }
 
-    private void introduce(int site, int feed, long nowNs) {
-        introductions.removeIf(each -> each.site == site && each.feed == feed);
-        introductions.add(new Introduction(site, feed, nowNs));
+    /** Zero if the site has no watermark. */
+    private long reachedNs(int site, int feed, List<Watermark> own) {
+        return watermarksOf(site, own).stream()
+                .filter(each -> each.feed() == feed)
+                .mapToLong(Watermark::timeNs)
+                .max()
+                .orElse(0);
     }
 
     private boolean keepsUp(int site, int feed, List<Watermark> own, long nowNs) {
@@ -125,7 +134,10 @@ final class Coverage {
     }
 
     private void limit(List<Watermark> watermarks, Introduction introduction, List<Watermark> own) {
-        if (watermarksOf(introduction.site, own).stream().noneMatch(each -> each.feed() == introduction.feed)) {
+        long reachedNs = reachedNs(introduction.site, introduction.feed, own);
+        // A watermark that has leapt may come with a new image, which lacks what was named a moment ago.
+        if (reachedNs == 0
+                || (introduction.reachedNs > 0 && reachedNs - introduction.reachedNs >= 2 * MOST_BEHIND_NS)) {
             watermarks.removeIf(each -> each.feed() == introduction.feed);
         }
         for (Watermark limit : watermarksOf(introduction.site, own)) {

@@ -35,7 +35,7 @@ final class MarkTable {
     /** Offered since a leader last cut the mark, or a follower last relayed it as late. */
     private final IdSet unsent = new IdSet();
 
-    /** Offered, and neither cut nor relayed in any way since. */
+    /** Offered by this site's feeds alone, and neither cut nor relayed in any way since. */
     private final IdSet unrelayed = new IdSet();
 
     /** By epochs. A price that the ledger has lowered for a dividend is still the feed's. */
@@ -164,6 +164,7 @@ final class MarkTable {
                 rows.prefetch(marks, row);
             }
             offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
+            unrelayed.remove(marks.instrument(row));
             latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));
         }
     }

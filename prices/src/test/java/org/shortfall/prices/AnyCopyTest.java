@@ -116,7 +116,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069, 14418, 19769})
+    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069, 14418, 19769, 26510})
     void soItIsWhenAnImageCrossesALateCopysTick(long seed) {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }
@@ -127,7 +127,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1479, 1958})
+    @ValueSource(longs = {1479, 1958, 22613, 24484, 27837})
     void soItIsWhenAWatermarkOvertakesTheReportOfWhatItLacks(long seed) {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }
