@@ -11,6 +11,7 @@ import org.shortfall.cli.csv.ControlTotals;
 import org.shortfall.cli.csv.CsvTable;
 import org.shortfall.cli.csv.FileSlice;
 import org.shortfall.client.Ack;
+import org.shortfall.client.ScheduleUpload;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
@@ -22,9 +23,7 @@ record ScheduleLoad(Path path, CsvTable table, ExpectedTotals expected) {
 
     void run(ShortfallClient cluster, PrintWriter out, PrintWriter err) {
         Reading file = check();
-        List<Ack> acks = file.rows.schedules().stream()
-                .map(schedule -> cluster.submit(schedule).join())
-                .toList();
+        List<Ack> acks = ScheduleUpload.send(file.rows.schedules(), cluster::submitAll);
         List<Outcome> outcomes = acks.stream().map(Ack::outcome).toList();
         out.printf(
                 Locale.ROOT,

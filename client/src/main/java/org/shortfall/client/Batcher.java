@@ -26,7 +26,7 @@ import org.shortfall.protocol.wire.Wire;
 
 /** Gathers one shard's inputs and reads into batches. A change of kind ends a batch, so that inputs keep their order. */
 final class Batcher {
-    private static final int MAX_RECORDS = 256;
+    static final int MAX_RECORDS = 256;
 
     private final Context context;
     private final ShardRouter router;

@@ -20,6 +20,7 @@ final class CarriedWaits {
     private final ShardRouter router;
     private final Queue<Awaited> awaited = new PriorityQueue<>(Comparator.comparingLong(Awaited::number));
     private boolean asking;
+    private boolean isSilent;
 
     CarriedWaits(Context context, ShardRouter router) {
         this.context = context;
@@ -32,6 +33,25 @@ final class CarriedWaits {
     void await(long number, Handler<Token> handler) {
         awaited.add(new Awaited(number, handler));
         ask();
+    }
+
+    /** For inputs that change no answer yet. Their sender keeps to the shard's pace while that answers, and otherwise goes on without it. */
+    void keepPace(long number, Handler<Token> handler) {
+        if (isSilent) {
+            handler.onResult(0, context.emptyToken());
+            return;
+        }
+        await(number, new Handler<>() {
+            @Override
+            public void onResult(int index, Token token) {
+                handler.onResult(index, token);
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                handler.onResult(index, context.emptyToken());
+            }
+        });
     }
 
     private void ask() {
@@ -57,6 +77,7 @@ final class CarriedWaits {
         @Override
         void onResponse(NodeLink from, Response response) {
             PropagationStatus status = Smile.decode(((Response.Result) response).smile(), PropagationStatus.class);
+            isSilent = false;
             context.saw(router.shard(), status.position());
             Token token = context.emptyToken().including(router.shard(), status.position());
             while (!awaited.isEmpty() && awaited.element().number <= status.taken()) {
@@ -72,6 +93,7 @@ final class CarriedWaits {
                     + router.shard() + " will get it as soon as it can, but has not yet: " + cause.getMessage());
             List<Awaited> failed = List.copyOf(awaited);
             awaited.clear();
+            isSilent = true;
             asking = false;
             failed.forEach(each -> each.handler.onFailure(0, failure));
         }

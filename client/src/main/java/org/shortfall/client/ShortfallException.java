@@ -49,6 +49,10 @@ public final class ShortfallException extends RuntimeException {
                 : this;
     }
 
+    ShortfallException adding(String sentence) {
+        return new ShortfallException(reason, getMessage() + ". " + sentence);
+    }
+
     static ShortfallException closed() {
         return unavailable("the client is closed");
     }

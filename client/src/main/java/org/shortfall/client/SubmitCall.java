@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.SpanPart;
 import org.shortfall.model.Token;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
@@ -117,7 +118,12 @@ final class SubmitCall extends Call {
                 waiters.failAll(failure);
             }
         });
-        otherShards.forEach(shard -> shard.await(receipt.number(), everywhere));
+        if (body instanceof Records records
+                && records.inputs().stream().allMatch(input -> input instanceof SpanPart part && !part.isLast())) {
+            otherShards.forEach(shard -> shard.keepPace(receipt.number(), everywhere));
+        } else {
+            otherShards.forEach(shard -> shard.await(receipt.number(), everywhere));
+        }
     }
 
     private void acknowledge(Receipt receipt, Token token, NodeLink from) {

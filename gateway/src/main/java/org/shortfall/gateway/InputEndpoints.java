@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
 import org.shortfall.client.ListChecks;
+import org.shortfall.client.ScheduleUpload;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.TradeColumns;
@@ -39,6 +40,7 @@ import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
+import org.shortfall.model.Schedule;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
@@ -289,19 +291,15 @@ record InputEndpoints(
         return reply(call, admin.forCall(parts).loadSpan(file).thenApply(List::of));
     }
 
-    /** A schedule can fill a batch by itself, so they are sent one at a time. */
     private CompletableFuture<HttpReply> schedules(HttpCall call) {
         ScheduleRows rows = new ScheduleRows();
         var _ = JsonBody.read(call, body -> body.rows(ScheduleRows.LAYOUT.columns(), rows::add));
-        List<Input> schedules = List.copyOf(rows.schedules());
-        requireRoom(schedules);
+        List<Schedule> schedules = rows.schedules();
+        requireRoom(List.copyOf(schedules));
         return reply(
                 call,
                 CompletableFuture.supplyAsync(
-                        () -> schedules.stream()
-                                .flatMap(each -> send(admin, call, List.of(each)).join().stream())
-                                .toList(),
-                        Gateway.WORKERS));
+                        () -> ScheduleUpload.send(schedules, some -> send(admin, call, some)), Gateway.WORKERS));
     }
 
     private void requireRoom(List<Input> inputs) {

@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -27,6 +29,7 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.ScheduleUpload;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
@@ -43,9 +46,15 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.RatesChange;
 import org.shortfall.model.Role;
+import org.shortfall.model.Schedule;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
+import org.shortfall.model.span.SpanCommodity;
+import org.shortfall.model.span.SpanFile;
+import org.shortfall.model.span.SpanHeader;
+import org.shortfall.model.span.SpanReading;
+import org.shortfall.model.span.SpanSeries;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.service.Query;
 
@@ -168,6 +177,57 @@ class FirmOrderTest {
         awaitReady(leader);
         admin.submit(new Tick("SPLIT", 30 * ONE, Clock.SYSTEM.wallNs())).join();
         assertRequirements(holders, "3000");
+    }
+
+    @Test
+    void wholeFilesThatAreLoadedWhileAShardIsDownReachIt() throws Exception {
+        List<Schedule> schedules = Stream.of("GOLD", "RETAIL")
+                .map(name -> new Schedule(name, BigDecimal.TEN, List.of(), Clock.SYSTEM.wallNs()))
+                .toList();
+        long[] future = new long[SpanSeries.WIDTH];
+        future[SpanSeries.DELTA_SCALE] = ONE;
+        List<SpanSeries> series = IntStream.range(0, 10_000)
+                .mapToObj(number -> new SpanSeries("X:F:" + number, "CC", future))
+                .toList();
+        SpanFile file = new SpanFile(
+                new SpanHeader("CH", LocalDate.EPOCH, "19700101", LocalDate.EPOCH, Collections.nCopies(16, 0)),
+                List.of(new SpanCommodity(
+                        "CC", "USD", List.of(), List.of(), List.of(), true, List.of(), List.of(), List.of())),
+                List.of(),
+                series,
+                new SpanReading(
+                        SpanReading.MAINTENANCE, Collections.nCopies(series.size(), SpanReading.Basis.UNSTATED)));
+
+        stopShard(2);
+        try (ShortfallClient sender = open(Duration.ofSeconds(3))) {
+            assertThatThrownBy(() -> ScheduleUpload.send(schedules, sender::submitAll))
+                    .hasMessageContaining("shard 2 will get it");
+            assertThatThrownBy(sender.loadSpan(file)::join).hasMessageContaining("shard 2 will get it");
+        } finally {
+            startShard(2);
+        }
+
+        assertThat(admin.submitAll(List.of(schedules.getLast(), file.parts().getLast()))
+                        .join())
+                .extracting(Ack::outcome)
+                .containsOnly(Outcome.DUPLICATE);
+    }
+
+    @Test
+    void aShardThatCannotReachTheDecidingShardForLongIsStaleButHonoursTokens() throws Exception {
+        String path = "/v1/accounts/" + holdersOf("SILENT").getLast();
+        String secret =
+                new ApiTokens(admin).issue("patient", Set.of(Role.READ)).join().secret();
+
+        stopShard(1);
+        try {
+            HttpCluster.await(() -> cluster.get("a2", path).text().contains("shard 1 has been silent"));
+            cluster.send(cluster.request("a2", path, secret)).ok();
+        } finally {
+            startShard(1);
+        }
+
+        HttpCluster.await(() -> !cluster.get("a2", path).text().contains("shard_behind"));
     }
 
     @Test

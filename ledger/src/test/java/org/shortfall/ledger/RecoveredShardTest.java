@@ -214,10 +214,11 @@ class RecoveredShardTest {
         pair.carry();
 
         assertThat(pair.second
-                        .rig
-                        .margin("A")
-                        .requirement()
-                        .equals(pair.first.rig.margin("A").requirement()))
+                                .rig
+                                .margin("A")
+                                .requirement()
+                                .compareTo(pair.first.rig.margin("A").requirement())
+                        == 0)
                 .isEqualTo(agree);
     }
 

@@ -88,6 +88,21 @@ class SpanFilesTest {
                 new SpanPart(header, 1, 2, List.of(), List.of(), List.of(), new SpanReading(rateClass, List.of())));
     }
 
+    @Test
+    void anAbandonedLoadKeepsNoPartsAndCanBeMadeAgain() {
+        load(file(0, 300, "USD"));
+        List<SpanPart> next = file(1, 400, "USD");
+        desk.send(next.getFirst());
+
+        desk.send(SpanPart.abandoning(next.getFirst().header()));
+        desk.restart();
+
+        assertThat(desk.refusal(next.getLast())).contains("is missing");
+        assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("600");
+        load(next);
+        assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("800");
+    }
+
     private void load(List<SpanPart> file) {
         assertThat(file).map(desk::send).containsOnly(Outcome.SAVED);
     }

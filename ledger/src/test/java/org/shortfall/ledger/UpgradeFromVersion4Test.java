@@ -9,12 +9,16 @@ import static org.shortfall.ledger.Inputs.stock;
 
 import java.time.LocalDate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.LoadNotice;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
@@ -78,9 +82,6 @@ class UpgradeFromVersion4Test {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "once release 0.5.0 has run the folder, nothing shows which reports were booked by hand",
-            withExceptions = AssertionError.class)
     void aResentReportThatWasBookedByHandIsFlaggedIfVersion5RanInBetween() {
         bookByHand("E1");
         desk.rig.apply(new Activation(Version.V5));
@@ -92,6 +93,44 @@ class UpgradeFromVersion4Test {
         if (doubts(desk, "A").isEmpty()) {
             assertThat(desk.quantity("A", "X")).isEqualTo(10);
         }
+    }
+
+    @Test
+    void aLateReportFromVersion5sTimeIsNotFlagged() {
+        desk.clock(TRADED_AT_S - 1);
+        desk.rig.apply(new Activation(Version.V5));
+        desk.clock(900);
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        desk.send(report("E1"));
+
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V6,false", "V7,true"})
+    void anOldAccountIsHalfLoadedFromItsFirstPositionUntilItsOpeningEnds(Version version, boolean isFlagged) {
+        upgrade();
+        desk.rig.apply(new Activation(version));
+        desk.restart();
+        assertThat(doubts(desk, "A")).isEmpty();
+
+        desk.send(new OpeningPosition("A", "", "X", -10));
+        assertThat(doubts(desk, "A").contains(Reason.Cause.HALF_LOADED)).isEqualTo(isFlagged);
+
+        desk.send(LoadNotice.endOfOpening("A"));
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "earlier versions did not record whether an opening had ended",
+            withExceptions = AssertionError.class)
+    void andAlsoIfItsFirstPositionCameBeforeTheUpgrade() {
+        desk.send(new OpeningPosition("A", "", "X", -10));
+        desk.rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(doubts(desk, "A")).contains(Reason.Cause.HALF_LOADED);
     }
 
     private void bookByHand(String execId) {

@@ -10,4 +10,8 @@ public record GapDismissal(String gap, String operator, String reason) implement
         Limits.name("operator", operator);
         Limits.name("reason", reason);
     }
+
+    public static boolean endsRecovery(Input input) {
+        return input instanceof GapDismissal dismissal && dismissal.gap.equals(RECOVERY);
+    }
 }

@@ -41,4 +41,13 @@ public record SpanPart(
     public boolean isLast() {
         return index == count - 1;
     }
+
+    /** The empty start of a file that never goes on. Like any start, it drops the parts of its clearing house that have not taken effect. */
+    public static SpanPart abandoning(SpanHeader header) {
+        return new SpanPart(header, 0, MOST_PARTS, List.of(), List.of(), List.of(), null);
+    }
+
+    public boolean abandons() {
+        return equals(abandoning(header));
+    }
 }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the other shards what they have accepted, so that this node knows when its shard is behind. A shard that falls
- * silent is taken to have accepted nothing new. But a node that has been away itself assumes nothing until shard 1 has answered.
+ * silent is taken to have accepted nothing new, but shard 1 only for a while. A node that has been away itself assumes nothing until shard 1 has answered.
  */
 final class LagWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
@@ -41,6 +41,10 @@ final class LagWatch implements AutoCloseable {
     /** A round takes three seconds at most, so after one this long the process must have stood still. */
     private static final Duration AWAY = PATIENCE.multipliedBy(5);
 
+    /** Any node of shard 1 can answer, so no failover or lost site lasts this long. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
+    private volatile long decidingShardHeardNs = System.nanoTime();
     private final ShortfallClient client;
     private final int shard;
     private final PropagationLag lag;
@@ -126,6 +130,9 @@ final class LagWatch implements AutoCloseable {
                                 Consistency.STALE_OK)
                         .thenCompose(status -> {
                             heard.put(other, status.value());
+                            if (other == FirmOrder.DECIDING_SHARD) {
+                                decidingShardHeardNs = System.nanoTime();
+                            }
                             if (!status.value().awaitsRevocation() && unconfirmed.remove(other)) {
                                 findLateRevocations();
                             }
@@ -187,6 +194,9 @@ final class LagWatch implements AutoCloseable {
         refuseWhatIsRevoked();
         lag.setLacksMarginRules(ahead.stream().anyMatch(PropagationStatus::awaitsMarginRules));
         lag.setMayLackAnything(isUnheard);
+        lag.setDecidingShardIsSilent(shard != FirmOrder.DECIDING_SHARD
+                && !isUnheard
+                && System.nanoTime() - decidingShardHeardNs > LONGEST_SILENCE.toNanos());
     }
 
     private OptionalLong takenFrom(int other) {

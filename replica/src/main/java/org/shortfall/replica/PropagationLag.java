@@ -46,6 +46,11 @@ public final class PropagationLag {
         progress.setLacksMarginRules(lacks);
     }
 
+    /** While it is set, every answer is stale. */
+    public void setDecidingShardIsSilent(boolean isSilent) {
+        progress.setDecidingShardIsSilent(isSilent);
+    }
+
     /** From now on a replica that has been cut off runs {@code ask} as it returns, and can't vouch for an API token until it has asked. */
     public void whenBack(Runnable ask) {
         progress.whenBack(ask);

@@ -47,6 +47,7 @@ public final class ReplicaState {
     private volatile boolean awaitsOtherShards;
     private volatile boolean mayLackAnything;
     private volatile boolean lacksMarginRules;
+    private volatile boolean isDecidingShardSilent;
     private volatile LackedRevocations lackedRevocations = LackedRevocations.NONE;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
@@ -277,5 +278,14 @@ public final class ReplicaState {
     /** Whether shard 1 has a SPAN file or a house schedule that this replica has yet to get. */
     public boolean lacksMarginRules() {
         return lacksMarginRules;
+    }
+
+    void setDecidingShardIsSilent(boolean isSilent) {
+        isDecidingShardSilent = isSilent;
+    }
+
+    /** It may then have applied firm-wide inputs that it can't carry here. */
+    public boolean isDecidingShardSilent() {
+        return isDecidingShardSilent;
     }
 }

@@ -2,6 +2,7 @@ package org.shortfall.ledger.market;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -39,6 +40,14 @@ public final class SpanFiles implements Section {
         return inForce.values().stream()
                 .flatMap(house -> house.find(series, terms.kind(), terms.strike()).stream())
                 .toList();
+    }
+
+    /** For each clearing house, which file is in force, and for which rate class. */
+    public Map<String, String> readings() {
+        Map<String, String> readings = new TreeMap<>();
+        inForce.forEach((name, house) -> readings.put(
+                name, house.header() + " " + rateClassOf(house.parts().getFirst())));
+        return readings;
     }
 
     /** A file that is dated ahead would supersede every true one until its date has come. */

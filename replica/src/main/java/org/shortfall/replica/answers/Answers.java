@@ -31,6 +31,9 @@ public final class Answers {
     private static final List<Reason> SHARD_BEHIND = List.of(
             Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("shard 1 has not answered since this node returned"));
 
+    private static final List<Reason> DECIDING_SHARD_SILENT = List.of(Reason.of(Reason.Cause.SHARD_BEHIND)
+            .withDetail("shard 1 has been silent, and may have changed firm-wide terms"));
+
     private static final List<Reason> RULES_BEHIND =
             List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it lacks a SPAN file or a house schedule"));
 
@@ -241,6 +244,7 @@ public final class Answers {
                     ? Reason.join(SHARD_BEHIND, ofShard)
                     : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
+            ofState = progress.isDecidingShardSilent() ? Reason.join(DECIDING_SHARD_SILENT, ofState) : ofState;
             if (!isOutOfTouch && freshness.withoutManual(feeds) == 0 && freshness.isEpochOverdue(agedAtNs)) {
                 ofState = Reason.join(STALLED, ofState);
             } else if (!isOutOfTouch

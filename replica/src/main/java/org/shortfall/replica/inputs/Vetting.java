@@ -3,6 +3,7 @@ package org.shortfall.replica.inputs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -15,7 +16,9 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.Redefinitions;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
@@ -129,12 +132,26 @@ public final class Vetting {
                     Stream.concat(Stream.of(own), others.stream().map(CompletableFuture::resultNow))
                             .forEach(shard ->
                                     shard.reasons().forEach((asked, why) -> byRow.putIfAbsent(rows.get(asked), why)));
+                    disagreement(own, others)
+                            .ifPresent(why -> IntStream.range(0, rows.size())
+                                    .filter(asked -> GapDismissal.endsRecovery(
+                                            query.inputs().get(asked)))
+                                    .forEach(asked -> byRow.put(rows.get(asked), why)));
                     finding.complete(new Finding(byRow, null));
                 });
     }
 
+    private static Optional<String> disagreement(Objections own, List<CompletableFuture<Objections>> others) {
+        return Optional.ofNullable(own.state())
+                .flatMap(state -> others.stream()
+                        .flatMap(other -> Stream.ofNullable(other.resultNow().state()))
+                        .flatMap(other -> state.objectionWith(other).stream())
+                        .findFirst());
+    }
+
     private static boolean needsVetting(Input input, Ledger ledger) {
         return input instanceof Dividend
+                || (GapDismissal.endsRecovery(input) && ledger.version().has(RuleChange.RECOVERIES_END_IN_AGREEMENT))
                 || Redefinitions.changedBy(
                                 input,
                                 name -> ledger.terms(

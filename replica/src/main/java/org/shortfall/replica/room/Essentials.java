@@ -24,6 +24,7 @@ import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.SpanPart;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
@@ -67,6 +68,7 @@ final class Essentials {
             case Tick _, PriceOverride _, PriceRelease _, PriceConfirmation _, Expiry _ -> true;
             case Dismissal _, TermsDismissal _, GapDismissal _, IssueToken _, RevokeToken _ -> true;
             case SessionDeclarations _, SessionReport _, SessionProgress _ -> true;
+            case SpanPart part -> part.abandons();
             case CloseSource close -> has(known, NameSpace.SOURCE, close.source());
             case SettledRange range -> has(known, NameSpace.SOURCE, range.source());
             // These change what is there, or let what waits for them out of suspense.

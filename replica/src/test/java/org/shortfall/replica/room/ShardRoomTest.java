@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +43,12 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.SpanPart;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
+import org.shortfall.model.span.SpanHeader;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
@@ -320,6 +324,20 @@ class ShardRoomTest {
                         records(new Tick("ACME", 1, 1), Account.complete("B", Method.RULES, BigDecimal.ZERO)),
                         new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1)))))
                 .allSatisfy(body -> assertThat(refusal(first, body)).isNotNull());
+    }
+
+    @Test
+    void aFullShardLetsASpanLoadBeAbandoned() {
+        members.forEach(member -> member.liveBytes = 4000 * MIB);
+        review(members);
+        SpanHeader header =
+                new SpanHeader("CH", LocalDate.EPOCH, "19700101", LocalDate.EPOCH, Collections.nCopies(16, 0));
+
+        assertThat(refusal(
+                        members.getFirst(), records(new SpanPart(header, 1, 3, List.of(), List.of(), List.of(), null))))
+                .isNotNull();
+        assertThat(refusal(members.getFirst(), records(SpanPart.abandoning(header))))
+                .isNull();
     }
 
     @Test

@@ -222,7 +222,8 @@ record Restatements(Sections state) {
                 TermColumn.ofInstruments(), column -> !Objects.equals(meaning(column, first), meaning(column, second)));
     }
 
-    private @Nullable Object meaning(TermColumn column, InstrumentChange row) {
+    @Nullable
+    Object meaning(TermColumn column, InstrumentChange row) {
         Object cell = column.cellOf(row);
         return column.namesAnInstrument() && cell instanceof String name
                 ? state.names.instruments().symbol(name)

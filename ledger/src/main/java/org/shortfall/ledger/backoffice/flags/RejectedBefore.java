@@ -9,6 +9,7 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 
 /**
  * Flags a new report that may have been rejected before version 5, and booked by hand. A dismissal then kept no identity. Its closed doubt
@@ -18,13 +19,27 @@ public record RejectedBefore(Sections state) {
     /** Follows an execution's first sight, before that closes any doubt. */
     public void check(Execution execution) {
         long timeNs = execution.timeNs();
-        if (mayBeFromBefore(timeNs)
-                && execution.exactQuantity().signum() != 0
+        boolean mayBeRejected = mayBeFromBefore(timeNs)
                 && (wasDismissed(execution.id())
                         || (timeNs < state.reports.upgradedNs()
-                                && state.sessions.isReadAnew(execution.id().source(), timeNs)))) {
+                                && state.sessions.isReadAnew(execution.id().source(), timeNs)));
+        if ((mayBeRejected || isFromBeforeTwoUpgrades(execution))
+                && execution.exactQuantity().signum() != 0) {
             doubt(execution.id(), execution.instrument());
         }
+    }
+
+    /**
+     * Release 0.5.0 opened an older folder without asking for the day's statement, which would hold such a report back under any name. A trade
+     * from before then that is still new after the next upgrade is no ordinary late report.
+     */
+    private boolean isFromBeforeTwoUpgrades(Execution execution) {
+        return state.arrivals.isBeforeVersion5(execution.timeNs())
+                && state.versions.has(RuleChange.REPORTS_FROM_BEFORE_TWO_UPGRADES)
+                && state.versions
+                        .upgrade()
+                        .filter(upgrade -> !upgrade.skippedVersion5())
+                        .isPresent();
     }
 
     /** The same for a bust or correction, of which only the trade date is known. */

@@ -21,6 +21,11 @@ public final class NewAccounts implements Section {
         debits = new OpeningDebits(state);
     }
 
+    /** An account that was defined before version 6 had no stage, so nothing flagged it between its first position and its last. */
+    public void awaitPositionsOfOldAccounts() {
+        debits.copy().keySet().stream().sorted().forEach(account -> state.openingStages.defined(account, false));
+    }
+
     public boolean contains(int account) {
         return accounts.get(account);
     }

@@ -1,0 +1,114 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.protocol.service.FirmState;
+
+/**
+ * The firm-wide values that stand in this shard, taken on the apply thread. It has only those that a resend can always put right, so
+ * it leaves out actions that have taken effect, which a statement checks, and prices, which each shard takes by itself.
+ */
+public final class FirmValues {
+    private static final Set<TermColumn> COMPARED = TermColumn.where(
+            TermColumn.ofInstruments(), column -> column != TermColumn.PRICE && column != TermColumn.GOOD_UNTIL);
+
+    private final int shard;
+    private final boolean isRecovering;
+    private final Map<String, Supplier<Object>> instruments = new HashMap<>();
+    private final Map<String, Object> others = new HashMap<>();
+
+    public FirmValues(Sections state) {
+        shard = state.progress.tag().shard();
+        isRecovering = state.recoveries.isOpen();
+        state.instruments.forEachListed(id -> {
+            if (!state.names.instruments().isForgotten(id)
+                    && state.names.instruments().survivor(id) == id) {
+                addInstrument(state, id, state.names.instruments().name(id));
+            }
+        });
+        state.calendar
+                .toCome()
+                .forEach(split -> others.put(
+                        "the coming split %s %d".formatted(split.source(), split.sequence()),
+                        List.of(split.effectiveNs(), split.newShares(), split.oldShares())));
+        state.instruments
+                .schedules
+                .inForce()
+                .forEach((name, schedule) -> others.put(
+                        "schedule " + name,
+                        List.of(
+                                schedule.minimumEquity(),
+                                byName(state, schedule.byInstrument()),
+                                byName(state, schedule.byClass()),
+                                new TreeMap<>(schedule.byLabel()),
+                                schedule.ofAll())));
+        state.instruments.span.readings().forEach((house, reading) -> others.put("the SPAN file of " + house, reading));
+    }
+
+    private void addInstrument(Sections state, int id, String name) {
+        if (state.adjustments.isSettled(id)) {
+            instruments.put(name, () -> "settled");
+            return;
+        }
+        Instrument terms = state.instruments.given(id);
+        Object vector = state.instruments.get(id).scenarios();
+        instruments.put(name, () -> {
+            InstrumentChange row = InstrumentChange.of(terms);
+            Restatements restatements = new Restatements(state);
+            return List.of(
+                    COMPARED.stream()
+                            .map(column -> restatements.meaning(column, row))
+                            .toList(),
+                    vector);
+        });
+        PriceOverride override = state.adjustments.of(id).override();
+        if (override != null) {
+            others.put("the override of " + name, override.price());
+        }
+        if (state.dividends.anyOf(id)) {
+            long nowNs = state.calendar.nowNs();
+            Map<Long, Long> coming = state.dividends
+                    .near(id, nowNs, Long.MAX_VALUE)
+                    .filter(dividend -> dividend.exTimeNs() > nowNs)
+                    .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new));
+            coming.values().removeIf(total -> total == 0);
+            if (!coming.isEmpty()) {
+                others.put("the coming dividends of " + name, coming);
+            }
+        }
+    }
+
+    /** Each shard numbers instruments by itself. */
+    private static Map<String, Object> byName(Sections state, Map<Integer, ?> byId) {
+        Map<String, Object> named = new TreeMap<>();
+        byId.forEach((id, value) -> named.put(state.names.instruments().name(id), value));
+        return named;
+    }
+
+    /** On any thread. */
+    public FirmState fingerprints() {
+        FirmState all = new FirmState(shard, isRecovering, new HashMap<>(), new HashMap<>());
+        instruments.forEach((name, value) -> all.instruments().put(name, fingerprint(value.get())));
+        others.forEach((name, value) -> all.others().put(name, fingerprint(value)));
+        return all;
+    }
+
+    /** An enum's own hash code differs from one process to the next. */
+    private static long fingerprint(Object value) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(value.toString().getBytes(StandardCharsets.UTF_8));
+        return checksum.getValue();
+    }
+}

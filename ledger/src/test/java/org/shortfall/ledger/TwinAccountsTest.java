@@ -1,0 +1,167 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.ledger.backoffice.definitions.FirmValues;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.HouseRates;
+import org.shortfall.model.Input;
+import org.shortfall.model.Margin;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Schedule;
+import org.shortfall.model.Split;
+import org.shortfall.model.Stated;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.service.FirmState;
+
+/** Accounts that hold the same in two shards agree, or are flagged, after an upgrade and a recovery at any position. */
+class TwinAccountsTest {
+    private static final int STEPS = 12;
+    private static final long RECOVERED_S = 1_800_000_000;
+
+    static IntStream seeds() {
+        return IntStream.range(0, 200);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRecoveryMayEndOnlyOnceTwinsAgreeAndDoesOnceAllIsSentAgain(int seed) {
+        Random random = new Random(new Random(seed).nextLong());
+        ShardPair shards = new ShardPair(Version.V6);
+        shards.decide(5, schedule(30, 5));
+        shards.carry();
+        for (Desk shard : List.of(shards.first, shards.second)) {
+            shard.send(new AccountChange("A", null, null, null, Stated.WHEN_SENT, "S"));
+        }
+        Desk lost = random.nextBoolean() ? shards.first : shards.second;
+        int upgradeAt = random.nextInt(STEPS);
+        int backupAt = random.nextInt(STEPS);
+        List<byte[]> backup = List.of();
+        List<Input> story = new ArrayList<>();
+        for (int step = 0; step < STEPS; step++) {
+            if (step == upgradeAt) {
+                shards.second.rig.apply(new Activation(Version.V7));
+                shards.first.rig.apply(new Activation(Version.V7));
+            }
+            backup = step == backupAt ? lost.rig.snapshot().chunks : backup;
+            story.add(input(random, step + 1, 100 + 10 * step));
+            shards.decide(100 + 10 * step, story.getLast());
+            shards.carry();
+            assertTwinsAgree(shards, story);
+            assertThat(stateOf(shards.second)).isEqualTo(stateOf(shards.first));
+        }
+
+        lost.rig = Rig.restored(backup, 2, 99);
+        lost.rig.apply(new Activation(Version.V7));
+        lost.rig.apply(new Restoration(RECOVERED_S));
+        // The statement shows a lost split, so the operator misses none.
+        sendAgain(shards, story.stream().filter(input -> input instanceof Split || random.nextBoolean()));
+        if (objection(shards).isEmpty()) {
+            assertTwinsAgree(shards, story);
+        }
+
+        sendAgain(shards, story.stream());
+        if (objection(shards).isPresent() && story.stream().anyMatch(Split.class::isInstance)) {
+            // A row in the old shares can't follow its split, so the operator states those figures anew.
+            sendAgain(
+                    shards,
+                    Stream.of(
+                            Rows.terms("X liquid_quantity=500 addon_rate=0.1 stated_at=300"),
+                            vector(2).statedAt(300 * SECOND)));
+        }
+        assertThat(objection(shards)).as("%s", story).isEmpty();
+        assertTwinsAgree(shards, story);
+    }
+
+    static Stream<List<? extends Input>> losses() {
+        return Stream.of(
+                List.of(Rows.terms("X long_rate=0.9 stated_at=10")),
+                List.of(schedule(90, 10)),
+                SpanFilesTest.file(0, 300, "USD"),
+                List.of(vector(6)),
+                List.of(new Expiry("C", 10 * ONE)),
+                List.of(new PriceOverride("X", 95 * ONE, "kim", "halted", 10 * SECOND)),
+                List.of(ContractDesk.split(1, 2, 1, 500, 10)),
+                List.of(new Dividend("dividends", 1, "X", ONE, 500 * SECOND)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("losses")
+    void whatNoStatementShowsKeepsARecoveryOpenUntilItIsBack(List<Input> inputs) {
+        ShardPair shards = new ShardPair();
+        shards.decide(20, inputs.toArray(Input[]::new));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+        assertThat(objection(shards)).isPresent();
+
+        sendAgain(shards, inputs.stream());
+        assertThat(objection(shards)).isEmpty();
+    }
+
+    private static Input input(Random random, int number, long timeS) {
+        int percent = random.nextInt(30, 99);
+        return switch (random.nextInt(9)) {
+            case 0 -> Rows.terms("X long_rate=0.%d stated_at=%d".formatted(percent, timeS));
+            case 1 -> Rows.terms("X short_rate=0.%d stated_at=%d".formatted(percent, timeS));
+            case 2, 3 -> Rows.terms("X long_rate=0.%d short_rate=0.%<d stated_at=%d".formatted(percent, timeS));
+            case 4 -> Rows.terms("X liquid_quantity=%d addon_rate=0.%<d stated_at=%d".formatted(percent, timeS));
+            case 5 -> schedule(percent, timeS);
+            case 6 -> new PriceOverride("X", percent * ONE, "kim", "halted", timeS * SECOND);
+            case 7 -> vector(percent / 10).statedAt(timeS * SECOND);
+            default -> ContractDesk.split(number, 2, 1, timeS, timeS);
+        };
+    }
+
+    private static Scenarios vector(long gain) {
+        return new Scenarios("C", Collections.nCopies(Scenarios.POINTS, gain * ONE), 100 * ONE);
+    }
+
+    private static Schedule schedule(int percent, long timeS) {
+        Schedule.Row row =
+                new Schedule.Row(Schedule.Target.INSTRUMENT, "X", HouseRates.ofLongRate(percent * ONE / 100));
+        return new Schedule("S", BigDecimal.ZERO, List.of(row), timeS * SECOND);
+    }
+
+    private static void sendAgain(ShardPair shards, Stream<Input> inputs) {
+        inputs.forEach(input -> {
+            shards.decide(300, input);
+            shards.carry();
+        });
+    }
+
+    private static void assertTwinsAgree(ShardPair shards, List<Input> story) {
+        for (String account : List.of("A", "O")) {
+            Margin one = shards.first.rig.margin(account);
+            Margin other = shards.second.rig.margin(account);
+            if (!one.incomplete() && !other.incomplete()) {
+                assertThat(other.equity()).as("%s", story).isEqualByComparingTo(one.equity());
+                assertThat(other.requirement()).as("%s", story).isEqualByComparingTo(one.requirement());
+            }
+        }
+    }
+
+    private static Optional<String> objection(ShardPair shards) {
+        return stateOf(shards.first).objectionWith(stateOf(shards.second));
+    }
+
+    private static FirmState stateOf(Desk shard) {
+        return shard.rig.<FirmValues>await(shard.rig.ledger::firmValues).fingerprints();
+    }
+}
