@@ -1,0 +1,151 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.StockDesk.merger;
+import static org.shortfall.ledger.StockDesk.rename;
+import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Split;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Restoration;
+
+/** The second shard has lost changes of symbol, and is given them again while its recovery is open. */
+class RecoveredNamesTest {
+    private final ShardPair shards = new ShardPair();
+    private final Desk first = shards.first;
+    private final Desk second = shards.second;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostJoinIsNotTakenForTheReuseOfASymbolThatHasChangedSince(boolean isMerger) {
+        Input join = isMerger ? merger("X", "Y", 30) : rename("X", "Y", 30);
+        lose(List.of(Inputs.stock("Y", 100), join));
+
+        send(rename("Y", "Z", 68));
+        send(Inputs.stock("Y", 100));
+        send(join);
+        assertThat(doubts(second, "A")).containsExactly(DISPUTED_ACTION);
+
+        send(isMerger ? merger("X", "Z", 30) : rename("X", "Z", 30));
+        send(new PriceConfirmation("Z", "kim", "reconciled", 70 * SECOND));
+        send(new Tick("Z", price("70"), 69 * SECOND));
+        send(join);
+        assertAlike("Z");
+    }
+
+    @Test
+    void aLostReuseOfATickerComesBackWithNoFlag() {
+        List<Input> lost = List.of(rename("X", "Z", 30), Inputs.stock("N", 20), rename("N", "X", 30));
+        lose(lost);
+
+        lost.forEach(this::send);
+        lost.forEach(this::send);
+        first.fill("A", "X", 10, "20", 75);
+        second.fill("A", "X", 10, "20", 75);
+
+        assertThat(doubts(second, "A")).isEmpty();
+        assertAlike("X");
+    }
+
+    @Test
+    void oneWhoseOldOwnerIsRenamedFirstFlagsThoseWhoTradeUnderTheTicker() {
+        List<Input> lost = List.of(rename("X", "Z", 30), Inputs.stock("N", 100), rename("N", "X", 40));
+        lose(lost);
+
+        send(rename("Z", "W", 68));
+        lost.forEach(this::send);
+        second.send(Inputs.account("NEW", 0));
+        second.fill("NEW", "X", 10, "100", 75);
+
+        assertThat(doubts(second, "NEW")).contains(DISPUTED_ACTION);
+    }
+
+    @Test
+    void aStockThatWasRenamedAndThenSplitComesBack() {
+        renameSplitAndRecover(60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The word that the split has taken effect reaches a second stock under the new symbol",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhoseSplitWasAnnouncedAhead() {
+        renameSplitAndRecover(40);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A resent definition is carried under the stock's present symbol",
+            withExceptions = AssertionError.class)
+    void aNewListingThatWasRenamedAndThenSplitComesBack() {
+        loseAndSendAgain(rename("N", "Y", 30), split(60));
+
+        assertAlike("Y");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A merged stock's resent definition is superseded, and so is not carried",
+            withExceptions = AssertionError.class)
+    void aNewListingThatWasMergedComesBack() {
+        loseAndSendAgain(merger("N", "X", 30));
+
+        assertAlike("X");
+    }
+
+    private void renameSplitAndRecover(long sentS) {
+        shards.decide(sentS, rename("X", "Y", 30), split(sentS));
+        first.clock(62);
+        lose(List.of());
+
+        send(Rows.terms("X kind=stock price=100 stated_at=1"));
+        send(rename("X", "Y", 30));
+        send(split(sentS));
+
+        assertAlike("Y");
+    }
+
+    private void loseAndSendAgain(Input... actions) {
+        Input listing = Rows.terms("N kind=stock price=100 stated_at=10");
+        shards.decide(10, listing);
+        first.fill("A", "N", 10, "100", 20);
+        lose(List.of(actions));
+
+        send(listing);
+        second.fill("A", "N", 10, "100", 20);
+        List.of(actions).forEach(this::send);
+    }
+
+    private static Split split(long sentS) {
+        return new Split("splits", 1, "Y", 2, 1, 50 * SECOND, sentS * SECOND);
+    }
+
+    private void lose(List<Input> inputs) {
+        inputs.forEach(input -> assertThat(shards.decide(60, input).outcomes()).containsExactly(Outcome.SAVED));
+        shards.lose();
+        second.rig.apply(new Restoration(65));
+    }
+
+    private void send(Input input) {
+        shards.decide(70, input);
+        shards.carry();
+        ContractDesk.restart(second);
+    }
+
+    private void assertAlike(String stock) {
+        assertThat(doubts(second, "A")).isEqualTo(doubts(first, "A"));
+        assertThat(second.quantity("A", stock)).isEqualTo(first.quantity("A", stock));
+        assertThat(second.rig.margin("A")).isEqualTo(first.rig.margin("A"));
+    }
+}
