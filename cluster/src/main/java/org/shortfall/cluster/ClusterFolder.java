@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.shortfall.model.InvalidInputException;
 
 /** A cluster's folder and its configuration. A client needs only {@code cluster.toml}, {@code tls/ca.crt} and a token. */
 public record ClusterFolder(Path path, ClusterConfig config) {
@@ -49,10 +50,13 @@ public record ClusterFolder(Path path, ClusterConfig config) {
                 : NodeCredentials.parse(readSecret(nodeTokenFile()), nodeTokenFile());
     }
 
-    /** False too if the folder has no readable file to tell by, as a client's need not. */
+    /** False too if the folder has no usable file to tell by, as a client's need not. */
     public boolean isAdminToken(String apiToken) {
-        return Files.isReadable(Files.exists(adminTokenFile()) ? adminTokenFile() : nodeTokenFile())
-                && nodeCredentials().equals(NodeCredentials.of(apiToken));
+        try {
+            return nodeCredentials().equals(NodeCredentials.of(apiToken));
+        } catch (InvalidInputException | UncheckedIOException _) {
+            return false;
+        }
     }
 
     private static String readSecret(Path file) {
