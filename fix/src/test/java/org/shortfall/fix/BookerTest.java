@@ -86,6 +86,9 @@ class BookerTest extends BookerFixture {
         book(report("17=2|150=G|19=1|32=20"));
         assertEquity("-11");
         book(report("17=4|150=G|19=3|32=5|12=0.5"), report("17=3|150=G|19=2|12=70"));
+        assertEquity("-10.5");
+        assertFlagged("ACME 5");
+        book(report("17=6|150=G|19=4|32=5|137=0|159=0"));
         assertEquity("-0.5");
         assertHolds("ACME 5");
         book(report("17=5|150=H|19=4|32=5"), charged);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
@@ -99,7 +98,6 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @Test
-    @ExpectedToFail("The shard compares a spread's legs one by one, so it undoes those that fit, and flags the account")
     void aBustThatMisstatesOneLegUndoesNone() {
         declare("summaries");
         book(spread("17=S" + LEGS));
@@ -168,7 +166,6 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "A bust's leg that has a price must have a quantity", withExceptions = AssertionError.class)
     void aSpreadsBustNeedNotShowItsLegsQuantities() {
         aSpreadsBustNeedNotShowItsLegsSides(PRICES_ALONE);
     }
@@ -183,7 +180,6 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "The shard compares each leg by itself", withExceptions = AssertionError.class)
     void aBustThatMisstatesOneLegOfACorrectedSpreadUndoesNoLeg() {
         declare("summaries");
         book(spread("17=S" + LEGS), spread("17=C|150=G|19=S|32=7" + LEGS));
@@ -192,7 +188,6 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "A summary's own quantity is not kept", withExceptions = AssertionError.class)
     void aSpreadWhoseRatiosAreNotInLowestTermsMayBeBustedWithNoLegs() {
         declare("summaries");
         book(spread("17=S" + LEGS.replace("623=1", "623=2")));
@@ -245,21 +240,88 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A correction's charge of zero replaces all of its trade's charges",
-            withExceptions = AssertionError.class)
     void aCorrectionsCommissionOfZeroDoesNotSilentlyGiveBackAccruedInterest() {
         book(report("17=1|55=NOTE|167=CORP|12=0|159=2"));
         book(report("17=C|150=G|19=1|55=NOTE|167=CORP|12=0|" + at(0, "12:00:01")));
-        if (!cluster.margin(account).incomplete()) {
-            assertEquity("-2");
-        }
+        assertHolds("NOTE 10");
+        assertEquity("-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+    void eachSortOfChargeStandsFromTheLatestReportThatStatesIt(String order) {
+        List<String> reports = List.of(
+                report("17=1|55=NOTE|12=1|137=10|159=100"),
+                report("17=C|150=G|19=1|55=NOTE|12=2|137=20|" + at(0, "12:00:01")),
+                report("17=D|150=G|19=1|55=NOTE|12=3|" + at(0, "12:00:02")));
+        order.repeat(2).chars().forEach(digit -> book(reports.get(digit - '0')));
+        assertHolds("NOTE 10");
+        assertEquity("-123");
+        book(report("17=B|150=H|19=1|55=NOTE|" + at(0, "12:00:03")));
+        assertEquity("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"502, true", "512, false"})
+    void aCorrectionsNetMoneyMustIncludeTheChargesThatStillStand(String net, boolean isFlagged) {
+        book(report("17=1|12=1|137=10|118=511"));
+        book(report("17=C|150=G|19=1|12=2|118=" + net + "|" + at(0, "12:00:01")));
+        assertEquity("-12");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(isFlagged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150=G|32=100|159=20, -20", "150=G|32=10, -2", "150=H|32=100, 0"})
+    void aCorrectedQuantityFlagsUntilItHasItsInterest(String remedy, String equity) {
+        book(report("17=1|55=NOTE|159=2"));
+        book(report("17=C|150=G|19=1|55=NOTE|32=100|" + at(0, "12:00:01")));
+        assertFlagged("NOTE 100");
+        book(report("17=D|19=1|55=NOTE|" + remedy + "|" + at(0, "12:00:02")));
+        assertThat(cluster.margin(account).incomplete()).isFalse();
+        assertEquity(equity);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "NetMoney leaves no condition for a later definition to meet",
-            withExceptions = AssertionError.class)
+    void aSummarysNetMoneyIsComparedWithItsLegs() {
+        declare("summaries");
+        book(spread("17=S|12=3|118=103" + LEGS), spread("17=T|54=C|12=3|118=97" + LEGS));
+        assertHolds();
+        book(spread("17=U|118=150" + LEGS));
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "150=G|19=1|55=, 500, false",
+        "150=G|19=1|55=, 520, true",
+        "150=G|19=1|55=, 5000, true",
+        "150=B|14=1000|6=50|55=%s, 500, false",
+        "150=B|14=1000|6=50|55=%s, 520, true",
+        "150=B|14=1000|6=50|55=%s, 5000, true"
+    })
+    void soIsThatOfACorrectionOrATotalBeforeItsDefinition(String kind, String net, boolean isFlagged) {
+        String name = "NOTE-" + account;
+        String bond = "55=" + name + "|167=CORP|32=1000|";
+        book(report(bond + "17=1"));
+        book(report(kind.replace("%s", name) + "|167=CORP|32=1000|17=2|118=" + net + "|" + at(0, "12:00:01")));
+        cluster.client
+                .submit(terms(name, Kind.BOND, 50, "0.01", null, 0, "USD"))
+                .join();
+        assertThat(cluster.margin(account).incomplete())
+                .as("%s", cluster.margin(account).reasons())
+                .isEqualTo(isFlagged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"32=5", "32=5|" + PRICES_ALONE, "555=2|600=ACME|637=50|600=BETA|637=21"})
+    void aBustWithNoLegQuantitiesIsStillCompared(String figures) {
+        declare("summaries");
+        book(spread("17=S" + LEGS.replace("623=1", "623=2")));
+        book(spread("17=B|150=H|19=S|" + figures));
+        assertFlagged("ACME 20", "BETA -20");
+    }
+
+    @Test
     void netMoneyIsComparedOnceItsBondIsDefined() {
         book(report("17=1|55=NEW-NOTE|167=CORP|32=1000|118=520"));
         cluster.client

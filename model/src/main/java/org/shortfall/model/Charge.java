@@ -16,6 +16,8 @@ public record Charge(String kind, String currency, BigDecimal amount) {
     /** Every kind of fee begins so. One that is only this states no type. */
     public static final String FEE = "fee";
 
+    public static final String INTEREST = "accrued interest";
+
     /** A venue rounds each part of a total to the cent. */
     public static final BigDecimal ROUNDING = new BigDecimal("0.05");
 

@@ -2,9 +2,17 @@ package org.shortfall.fix.reports;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails.Busted;
 import org.shortfall.model.naming.Directory;
@@ -27,34 +35,64 @@ final class BustedLegs {
      * Empty if the bust states no figures, or those that stand.
      *
      * @param standing the booked legs, with any corrections
+     * @param isKept whether the cluster has a name
      */
-    static List<Busted> of(Notice.SpreadAmended bust, List<Execution> standing) {
+    static List<Busted> of(Notice.SpreadAmended bust, List<Execution> standing, Predicate<ExecutionId> isKept) {
         List<Busted> booked = standing.stream().map(BustedLegs::figures).toList();
+        boolean needsLots = bust.legs().stream().allMatch(leg -> leg.exactSize().signum() == 0);
+        List<Busted> byLots = needsLots
+                        && nameByLots(standing.getFirst().id(), standing, bust.lots()).stream()
+                                .anyMatch(name -> !isKept.test(name.id()))
+                ? scaled(booked, bust.lots())
+                : List.of();
         if (bust.legs().isEmpty()) {
             for (Named leg : bust.named()) {
                 if (standing.stream().noneMatch(leg::fits)) {
                     throw new InvalidInputException("the bust names " + leg.name + ", and its spread has no such leg");
                 }
             }
-            return bust.lots().signum() == 0 ? List.of() : scaled(booked, bust.lots());
+            return byLots;
         }
         List<Busted> stated = bust.legs().stream().map(BustedLegs::figures).toList();
         if (stated.size() != booked.size()) {
             throw new InvalidInputException("the bust states other legs than its spread has");
         }
+        if (!byLots.isEmpty()) {
+            return IntStream.range(0, stated.size())
+                    .mapToObj(i -> new Busted(
+                            stated.get(i).instrument(),
+                            byLots.get(i).size(),
+                            stated.get(i).price()))
+                    .toList();
+        }
         return stated.containsAll(booked) ? List.of() : stated;
     }
 
-    /** A summary's own quantity is not kept. It is that of a leg with the ratio 1, or else the legs' greatest common divisor. */
-    private static List<Busted> scaled(List<Busted> booked, BigDecimal lots) {
-        long divisor = booked.stream()
-                .map(leg -> BigInteger.valueOf(leg.size().millionths()))
-                .reduce(BigInteger.ZERO, BigInteger::gcd)
-                .longValueExact();
+    /** A name for the first leg that keeps its summary's quantity. Empty if the legs show that, as ratios in lowest terms do. */
+    static List<ExecutionAlias> nameByLots(ExecutionId first, List<Execution> legs, BigDecimal lots) {
+        BigDecimal millionths = lots.movePointRight(Quantity.PLACES);
+        long divisor = divisorOf(legs.stream().map(Execution::exactSize));
         if (divisor == 0
-                || booked.stream().anyMatch(leg -> leg.size().toBigDecimal().compareTo(lots) == 0)) {
+                || LongStream.concat(
+                                LongStream.of(0, divisor),
+                                legs.stream().mapToLong(leg -> leg.exactSize().millionths()))
+                        .anyMatch(size -> millionths.compareTo(BigDecimal.valueOf(size)) == 0)) {
             return List.of();
         }
+
+        String words = OrderFill.HINT + lots.round(MathContext.DECIMAL64).stripTrailingZeros() + " lots in ";
+        return List.of(new ExecutionAlias(first.derived(words), first.execId()));
+    }
+
+    private static long divisorOf(Stream<Quantity> sizes) {
+        return sizes.map(size -> BigInteger.valueOf(size.millionths()))
+                .reduce(BigInteger.ZERO, BigInteger::gcd)
+                .longValueExact();
+    }
+
+    /** The legs of so many lots, by the booked legs' ratios in lowest terms. */
+    private static List<Busted> scaled(List<Busted> booked, BigDecimal lots) {
+        long divisor = divisorOf(booked.stream().map(Busted::size));
         return booked.stream()
                 .map(leg -> lots.multiply(BigDecimal.valueOf(leg.size().millionths() / divisor)))
                 .map(size -> new Busted("", Quantity.of("a leg's quantity", size), 0))

@@ -19,17 +19,16 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
 import org.shortfall.model.naming.Denomination;
+import org.shortfall.model.naming.Interval;
 
 /**
  * Reads a report's commission, fees and accrued interest.
  *
  * @param defined the instrument that was traded; null for a spread, or if it is not defined
- * @param mayBeStock it is not defined, and nothing says that it is of another kind
  * @param price as it is booked. For an order's total it is the average, or 0 if that is not known
  */
-record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBeStock, long price) {
+record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue value, long price) {
     static final String COMMISSION = "commission";
-    static final String INTEREST = "accrued interest";
 
     private static final List<Field> AMOUNTS =
             List.of(Field.COMMISSION, Field.MISC_FEE_AMT, Field.ACCRUED_INTEREST_AMT);
@@ -68,6 +67,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
                 .flatMap(
                         tags -> Stream.of(Field.COMM_TYPE, Field.MISC_FEE_BASIS).flatMap(tags::every))
                 .anyMatch(basis -> basis.matches("0*2"));
+    }
+
+    static boolean statesItsValue(Heading heading) {
+        return heading.parts().stream()
+                .anyMatch(tags -> Stream.of(Field.NET_MONEY, Field.SETTL_CURR_AMT, Field.GROSS_TRADE_AMT)
+                        .anyMatch(tags::states));
     }
 
     /** A capture may state a charge before its sides, if only one of them is ours. */
@@ -114,7 +119,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         }
         if (where(Field.ACCRUED_INTEREST_AMT).has(Field.ACCRUED_INTEREST_AMT)) {
             BigDecimal amount = where(Field.ACCRUED_INTEREST_AMT).number(Field.ACCRUED_INTEREST_AMT);
-            add(byKind, INTEREST, "", amount.signum() == 0 ? amount : paidBySide(amount));
+            add(byKind, Charge.INTEREST, "", amount.signum() == 0 ? amount : paidBySide(amount));
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
@@ -126,8 +131,8 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
 
     /** Throws if the report implies an amount that its price and its charges lack. Those can still be booked. */
     void checkImpliedAmounts(List<Charge> charges) {
-        if (statesAllCharges() && otherTotal(charges).isPresent()) {
-            throw where(netField()).invalid(netField(), "the price with the charges that are stated");
+        if (statesAllCharges() && isNetComparable(charges)) {
+            requireNetExplained(valuesThatExplainNet(sum(charges)));
         }
         boolean accrues = heading.parts().stream()
                 .anyMatch(tags -> tags.states(Field.NUM_DAYS_INTEREST) || tags.states(Field.ACCRUED_INTEREST_RATE));
@@ -139,25 +144,28 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         }
         Tags own = heading.own().has(Field.GROSS_TRADE_AMT) ? heading.own() : heading.shared();
         // An ExecutionReport gives the gross amount of its order's fills so far.
-        if (defined != null && isPaidInFull() && own.states(Field.GROSS_TRADE_AMT) && !isOfOrder() && isOnlyFill()) {
-            BigDecimal stated = own.number(Field.GROSS_TRADE_AMT).abs();
+        if (own.states(Field.GROSS_TRADE_AMT) && !isSpread() && value.mayBePaid() && !isOfOrder() && isOnlyFill()) {
+            Interval sound = grossesNear(own.number(Field.GROSS_TRADE_AMT).abs());
             BigDecimal asSent =
                     size().multiply(heading.report().number(Field.LAST_PX)).abs();
-            if (Stream.of(gross(own, Field.NONE), asSent).noneMatch(gross -> isAbout(gross, stated))) {
+            if (!sound.contains(asSent) && !value.isWithin(List.of(sound))) {
                 throw own.invalid(Field.GROSS_TRADE_AMT, "the value of the quantity at the price");
             }
         }
     }
 
-    /** The amount may be computed from an average price that is rounded. */
-    private static boolean isAbout(BigDecimal gross, BigDecimal stated) {
-        BigDecimal margin = gross.movePointLeft(3).add(Charge.ROUNDING);
-        return gross.subtract(stated).abs().compareTo(margin) <= 0;
+    /** The amount may be computed from an average price that is rounded, and so be 0.1% off. */
+    private static Interval grossesNear(BigDecimal stated) {
+        return near(stated, BigDecimal.ONE.movePointLeft(3));
     }
 
-    /** A future's value is never paid, and a currency's may be stated in either currency. */
-    private boolean isPaidInFull() {
-        return defined == null ? mayBeStock : defined.kind() != Kind.FUTURE && defined.kind() != Kind.FX;
+    /** The values that differ from the amount by no more than rounding and this fraction of it. */
+    private static Interval near(BigDecimal amount, BigDecimal fraction) {
+        return Interval.around(amount, amount.abs().multiply(fraction).add(Charge.ROUNDING));
+    }
+
+    private boolean isSpread() {
+        return value.parts().size() > 1;
     }
 
     private static List<Tags> fees(Tags own) {
@@ -201,43 +209,98 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
         return where(Field.NET_MONEY).states(Field.NET_MONEY) ? Field.NET_MONEY : Field.SETTL_CURR_AMT;
     }
 
-    /** The total of charges that the report's net amount implies, if these charges don't explain it. */
+    /**
+     * The total of charges that the report's net amount implies, if these charges don't explain it. A correction gives it even if they
+     * do, since the sorts of charge that it leaves out still stand.
+     */
     private Optional<Charge> otherTotal(List<Charge> charges) {
-        Field field = netField();
-        Tags own = where(field);
-        boolean isComparable = own.states(field)
-                && isPaidInFull()
-                && (!isOfOrder() || (price != 0 && heading.report().states(Field.CUM_QTY)))
-                && isOwnCurrency(Denomination.of(heading.settlementCurrency()).currency())
-                && charges.stream().allMatch(charge -> isOwnCurrency(charge.currency()));
-        if (!isComparable) {
+        if (!isNetComparable(charges)) {
             return Optional.empty();
         }
-        BigDecimal gross = defined == null ? size().multiply(Decimals.toBigDecimal(price)) : gross(own, Field.NONE);
-        BigDecimal charged = charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal stated = inWholeUnits(own.number(field).abs(), gross);
-        List<BigDecimal> sound = new ArrayList<>(List.of(gross.add(paidBySide(charged))));
-        if (field.equals(Field.SETTL_CURR_AMT)) {
-            // Senders differ over whether this one includes the charges, and whether it is the whole order's.
-            sound.add(isOnlyFill() ? gross : stated);
+        BigDecimal charged = sum(charges);
+        List<BigDecimal> nets = netsInWholeUnits();
+        List<Interval> sound = valuesThatExplainNet(charged);
+        BigDecimal cost = nets.reversed().stream()
+                .flatMap(net -> value.settle(net.subtract(added(charged))).stream())
+                .findFirst()
+                .orElse(null);
+        if (cost == null) {
+            requireNetExplained(sound);
+        } else if (sound.stream().noneMatch(each -> each.contains(cost)) && !isOnlyCharges(sound)) {
+            // No charge is large enough to confuse pence with pounds.
+            BigDecimal net =
+                    nets.getFirst().compareTo(cost.abs().movePointRight(1)) > 0 ? nets.getLast() : nets.getFirst();
+            return Optional.of(total(added((cost.signum() < 0 ? net.negate() : net).subtract(cost))));
         }
-        if (defined != null && defined.kind().isOption()) {
-            // The premium of an option that is margined like a future is not paid at the trade.
-            sound.add(charged);
+        boolean isWhole = heading.event() == Event.CORRECTION
+                && !charges.isEmpty()
+                && netField().equals(Field.NET_MONEY);
+        return isWhole ? Optional.of(total(charged)) : Optional.empty();
+    }
+
+    private static Charge total(BigDecimal amount) {
+        return new Charge(Charge.TOTAL, "", amount.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
+    }
+
+    private static BigDecimal sum(List<Charge> charges) {
+        return charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private boolean isNetComparable(List<Charge> charges) {
+        if (!where(netField()).states(netField())
+                || !value.mayBePaid()
+                || (isOfOrder() && (price == 0 || !heading.report().states(Field.CUM_QTY)))
+                // Senders differ over whether this one is the whole order's.
+                || (netField().equals(Field.SETTL_CURR_AMT) && !isOnlyFill())) {
+            return false;
         }
+        List<String> ofTrade = Stream.of(heading.currency(), heading.settlementCurrency())
+                .filter(code -> !code.isEmpty())
+                .map(code -> Denomination.of(code).currency())
+                .toList();
+        List<String> ofCharges = charges.stream()
+                .map(Charge::currency)
+                .filter(code -> !code.isEmpty())
+                .toList();
+        if (!value.isIn(Stream.concat(ofTrade.stream(), ofCharges.stream()))) {
+            return false;
+        }
+        if (ofTrade.isEmpty()) {
+            ofCharges.forEach(value::assumeCurrency);
+        }
+        return true;
+    }
+
+    private void requireNetExplained(List<Interval> sound) {
+        if (!isOnlyCharges(sound) && !value.isWithin(sound)) {
+            throw where(netField()).invalid(netField(), "the price with the charges that are stated");
+        }
+    }
+
+    private boolean isOnlyCharges(List<Interval> sound) {
+        return sound.stream().anyMatch(each -> each.contains(BigDecimal.ZERO)) && value.isLeftUnpaid();
+    }
+
+    /** The net amount has no sign that can be trusted. Senders differ over whether SettlCurrAmt includes the charges. */
+    private List<Interval> valuesThatExplainNet(BigDecimal charged) {
+        List<BigDecimal> included = netField().equals(Field.SETTL_CURR_AMT)
+                ? List.of(added(charged), BigDecimal.ZERO)
+                : List.of(added(charged));
         // An order's average price may be rounded to four decimals.
-        BigDecimal margin = isOfOrder()
-                ? gross.divide(Decimals.toBigDecimal(price).abs(), MathContext.DECIMAL64)
+        BigDecimal fraction = isOfOrder()
+                ? BigDecimal.ONE
                         .movePointLeft(4)
-                        .add(Charge.ROUNDING)
-                : Charge.ROUNDING;
-        if (sound.stream().anyMatch(each -> each.abs().subtract(stated).abs().compareTo(margin) <= 0)) {
-            return Optional.empty();
-        }
-        return Optional.of(new Charge(
-                Charge.TOTAL,
-                "",
-                paidBySide(stated.subtract(gross)).setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)));
+                        .divide(Decimals.toBigDecimal(price).abs(), MathContext.DECIMAL64)
+                : BigDecimal.ZERO;
+        return netsInWholeUnits().stream()
+                .flatMap(net -> Stream.of(net, net.negate()))
+                .flatMap(net -> included.stream().map(each -> near(net.subtract(each), fraction)))
+                .toList();
+    }
+
+    /** What charges add to the value. A spread's value has a sign, and a single sale's has none. */
+    private BigDecimal added(BigDecimal charged) {
+        return isSpread() ? charged : paidBySide(charged);
     }
 
     private boolean isOnlyFill() {
@@ -245,11 +308,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, boolean mayBe
                 || heading.report().number(Field.CUM_QTY).compareTo(size()) == 0;
     }
 
-    /** Beside a price in pence, an amount may be in pence or in pounds. No charge is large enough to confuse the two. */
-    private BigDecimal inWholeUnits(BigDecimal amount, BigDecimal gross) {
-        boolean isInHundredths =
-                Denomination.of(heading.currency()).inHundredths() && amount.compareTo(gross.movePointRight(1)) > 0;
-        return isInHundredths ? amount.movePointLeft(2) : amount;
+    /** Beside a price in pence, an amount may be in pounds or in pence. */
+    private List<BigDecimal> netsInWholeUnits() {
+        BigDecimal stated = where(netField()).number(netField()).abs();
+        return Denomination.of(heading.currency()).inHundredths()
+                ? List.of(stated, stated.movePointLeft(2))
+                : List.of(stated);
     }
 
     private boolean isOwnCurrency(String currency) {

@@ -2,11 +2,13 @@ package org.shortfall.fix.reports;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -45,11 +47,8 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         ChargeFields amounts = null;
         if (ChargeFields.areIn(heading)) {
             Instrument defined = meant.isEmpty() ? null : securities.definition(meant);
-            boolean mayBeStock = defined == null
-                    && notice instanceof Notice.Traded
-                    && (securities.namesNoKind(report, name)
-                            || report.first(Field.SECURITY_TYPE).equals("CS"));
-            amounts = new ChargeFields(heading, defined, mayBeStock, figures == null ? 0 : figures.price());
+            long price = figures == null ? 0 : figures.price();
+            amounts = new ChargeFields(heading, defined, valueOf(notice, meant, price), price);
             try {
                 charges = needsItsOwnCurrency(notice) ? inCurrency(amounts.read(), defined) : amounts.read();
             } catch (InvalidInputException e) {
@@ -140,13 +139,38 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                         .toList();
     }
 
-    private void checkUnbookedFields(Notice notice, String meant) {
-        UnbookedFields.checkAmounts(heading);
-        List<Execution> legs = switch (notice) {
+    private TradeValue valueOf(Notice notice, String meant, long price) {
+        if (meant.isEmpty()) {
+            List<Execution> legs = bookedLegs(notice);
+            return new TradeValue(
+                    securities,
+                    legs.stream()
+                            .map(leg -> new TradeValue.Part(
+                                    leg.instrument(),
+                                    (legs.size() > 1 ? leg.exactQuantity() : leg.exactSize())
+                                            .toBigDecimal()
+                                            .multiply(Decimals.toBigDecimal(leg.price()))))
+                            .toList());
+        }
+        Field quantity = notice instanceof Notice.OrderTotal ? Field.CUM_QTY : Field.LAST_QTY;
+        BigDecimal size = heading.report().states(quantity) ? heading.report().number(quantity) : BigDecimal.ZERO;
+        return new TradeValue(
+                securities,
+                List.of(new TradeValue.Part(
+                        meant, size.multiply(Decimals.toBigDecimal(price)).abs())));
+    }
+
+    private List<Execution> bookedLegs(Notice notice) {
+        return switch (notice) {
             case Notice.Spread spread when !legsComeApart -> spread.legs();
             case Notice.SpreadAmended amended when !legsComeApart -> amended.legs();
             default -> List.of();
         };
+    }
+
+    private void checkUnbookedFields(Notice notice, String meant) {
+        UnbookedFields.checkAmounts(heading);
+        List<Execution> legs = bookedLegs(notice);
         if (!legs.isEmpty()) {
             new Legs(heading, securities).checkUnbookedFields(legs);
         } else if (meant.isEmpty()) {

@@ -107,6 +107,9 @@ record Legs(Heading heading, Securities securities) {
         if (leg.has(Field.LEG_RATIO_QTY)) {
             return sizeByRatio(leg);
         }
+        if (heading.event() == Event.BUST) {
+            return BigDecimal.ZERO;
+        }
         throw new InvalidInputException(
                 "a leg of a partial fill needs " + Field.LEG_LAST_QTY + " or " + Field.LEG_RATIO_QTY);
     }

@@ -41,6 +41,7 @@ sealed interface Notice {
      * The summary of a spread's fill.
      *
      * @param legs its {@link OrderSummary} if its legs are reported by themselves. Otherwise empty unless it gives every leg's figures
+     * @param lots its own quantity, or zero if that is not known
      * @param flaw why the figures that it gives can't be booked; otherwise empty
      * @param legAccounts the other accounts that its legs name
      */
@@ -49,6 +50,7 @@ sealed interface Notice {
             String order,
             long timeNs,
             List<Execution> legs,
+            BigDecimal lots,
             String flaw,
             List<String> legAccounts,
             @Nullable Capture capture)

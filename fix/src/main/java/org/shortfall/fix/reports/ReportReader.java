@@ -246,7 +246,8 @@ final class ReportReader {
                     && (name.isEmpty() || securities.namesNoKind(report, name))
                     && (describesItsTrade
                             || securities.pricesDependOnContract(name, heading.currency())
-                            || ChargeFields.dependOnContract(heading));
+                            || ChargeFields.dependOnContract(heading)
+                            || ChargeFields.statesItsValue(heading));
             return new Notice.Amended(
                     target(heading, id.side()),
                     new Notice.Figures(name, size, price),
@@ -291,9 +292,7 @@ final class ReportReader {
         if (event != Event.TRADE) {
             boolean isBust = event == Event.BUST;
             Tags report = heading.report();
-            BigDecimal lots = report.states(Field.LAST_QTY)
-                    ? report.number(Field.LAST_QTY).abs()
-                    : BigDecimal.ZERO;
+            BigDecimal lots = lotsOf(report);
             boolean givesNoLegs = isBust && (lots.signum() == 0 || !report.states(Field.LEG_LAST_PX));
             List<Execution> stated = givesNoLegs ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
             return new Notice.SpreadAmended(
@@ -313,6 +312,7 @@ final class ReportReader {
                     heading.order(),
                     timeNs,
                     legsComeApart ? itself : legs.read(),
+                    requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO),
                     "",
                     List.of(),
                     heading.capture());
@@ -321,8 +321,19 @@ final class ReportReader {
                 throw e;
             }
             return new Notice.Spread(
-                    id, heading.order(), timeNs, List.of(), String.valueOf(e.getMessage()), legs.otherAccounts(), null);
+                    id,
+                    heading.order(),
+                    timeNs,
+                    List.of(),
+                    BigDecimal.ZERO,
+                    String.valueOf(e.getMessage()),
+                    legs.otherAccounts(),
+                    null);
         }
+    }
+
+    private static BigDecimal lotsOf(Tags summary) {
+        return summary.states(Field.LAST_QTY) ? summary.number(Field.LAST_QTY).abs() : BigDecimal.ZERO;
     }
 
     private List<BustedLegs.Named> namedLegs(Heading heading, Directory names) {

@@ -84,6 +84,15 @@ final class Securities {
         }
     }
 
+    /** For an instrument that is not defined: the kinds that the report has left open. */
+    Stream<Kind> kindsOf(String name) {
+        Set<String> words = unchecked.getOrDefault(name, Set.of());
+        List<Kind> claimed = Description.ANY.stream()
+                .filter(kind -> words.contains(Claims.of(kind)))
+                .toList();
+        return claimed.isEmpty() ? conditions.getOrDefault(name, new Conditions()).kinds().stream() : claimed.stream();
+    }
+
     private void claim(String name, String words) {
         unchecked.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(words);
     }

@@ -237,10 +237,12 @@ final class Targets {
         }
         List<Execution> standing =
                 legs.stream().flatMap(leg -> sightings.tradeOf(leg).stream()).toList();
-        List<ReportDetails.Busted> busted =
-                amended.isBust() && standing.size() == legs.size() ? BustedLegs.of(amended, standing) : List.of();
+        List<ReportDetails.Busted> busted = amended.isBust() && standing.size() == legs.size()
+                ? BustedLegs.of(amended, standing, sightings::has)
+                : List.of();
         return Step.of(reports)
                 .and(sent)
+                .and(amended.isBust() ? List.of() : BustedLegs.nameByLots(first, amended.legs(), amended.lots()))
                 .and(IntStream.range(0, busted.size())
                         .mapToObj(leg -> new ReportDetails(
                                 (ExecutionId) reports.get(leg).id(),

@@ -55,6 +55,9 @@ public enum Wording {
     SOURCE_OF_TRADE("source %s"),
     FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     CHARGES("the charges of %s"),
+    INTEREST_OF("the accrued interest of %s"),
+    INTEREST_OF_OTHER_SIZE(
+            "it was not stated again for the corrected quantity, %s: send any difference as cash, and dismiss this"),
     CHARGED_OTHERWISE("its %s was stated before, and not as %s"),
     CHARGED_IN_OTHER_FORM("its %s, %s, is booked from the spread's other form"),
     CHARGES_OF_ORDER("the charges of order %s of source %s (%s)"),

@@ -60,8 +60,17 @@ public final class Conditions {
         /** If it is an option. */
         UNDERLYING,
         /** The prices of these have a scale that was not applied, so it must have another underlying. */
-        SCALED
+        SCALED,
+
+        /** The stated amounts fit a multiplier in one of these intervals, if its value is paid. */
+        MULTIPLIER,
+
+        /** Those amounts can be compared only if it is in this currency. */
+        CHARGED
     }
+
+    /** Null if no amount has been stated. */
+    private @Nullable List<Interval> multipliers;
 
     private final Map<Term, Set<String>> stated = new EnumMap<>(Term.class);
 
@@ -96,6 +105,31 @@ public final class Conditions {
         }
     }
 
+    /** Rules out every other multiplier for an instrument that is {@linkplain #isPaidInFull paid in full}. */
+    public void allowMultipliers(List<Interval> allowed) {
+        Stream<Interval> left = multipliers == null
+                ? allowed.stream()
+                : multipliers.stream().flatMap(before -> allowed.stream().map(before::overlap));
+        multipliers = left.filter(each -> !each.isEmpty() && each.most().signum() > 0)
+                .distinct()
+                .toList();
+        stated.put(
+                Term.MULTIPLIER,
+                new LinkedHashSet<>(
+                        multipliers.isEmpty()
+                                ? List.of("0..0")
+                                : multipliers.stream().map(Interval::inBrief).toList()));
+    }
+
+    /** A future's value is never paid, and a currency's may be stated in either currency. */
+    public static boolean isPaidInFull(Kind kind) {
+        return kind != Kind.FUTURE && kind != Kind.FX;
+    }
+
+    public static boolean limitMultiplier(String words) {
+        return words.contains(SEPARATOR + Term.MULTIPLIER.name().toLowerCase(Locale.ROOT));
+    }
+
     /** The words to journal. If they are too many, they are replaced by some that no definition meets. */
     public String after(String claims) {
         String words = stated.entrySet().stream()
@@ -127,7 +161,10 @@ public final class Conditions {
         try {
             Conditions read = new Conditions();
             parts.stream().skip(1).forEach(read::parse);
-            return read.describes(name, defined) && read.fitsTerms(defined) && read.fitsOthers(defined, definitions);
+            return read.describes(name, defined)
+                    && read.fitsTerms(defined)
+                    && read.fitsAmounts(defined)
+                    && read.fitsOthers(defined, definitions);
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
             // Any sender of fills may journal any words.
             return false;
@@ -181,6 +218,16 @@ public final class Conditions {
                         || all(Term.CURRENCY).allMatch(Denomination.of(defined).currency()::equals));
     }
 
+    private boolean fitsAmounts(Instrument defined) {
+        return !stated.containsKey(Term.MULTIPLIER)
+                || !isPaidInFull(defined.kind())
+                || !all(Term.CHARGED).allMatch(defined.currency()::equals)
+                || all(Term.MULTIPLIER)
+                        .map(text -> Interval.parse(text, Conditions::number))
+                        .anyMatch(allowed ->
+                                allowed.contains(defined.exactMultiplier().toBigDecimal()));
+    }
+
     private boolean fitsOthers(Instrument defined, Function<String, @Nullable Instrument> definitions) {
         String on = defined.underlying();
         Instrument underlying = on == null ? null : definitions.apply(on);
@@ -229,7 +276,7 @@ public final class Conditions {
         return names.flatMap(name -> Stream.ofNullable(definitions.apply(name)));
     }
 
-    private Set<Kind> kinds() {
+    public Set<Kind> kinds() {
         return stated.containsKey(Term.KIND)
                 ? all(Term.KIND)
                         .map(kind -> Kind.valueOf(kind.toUpperCase(Locale.ROOT)))
@@ -245,8 +292,12 @@ public final class Conditions {
         return all(term).findFirst();
     }
 
-    /** An exponent is not read, since a few characters could then make a number that takes for ever to divide. */
     private Stream<BigDecimal> numbers(Term term) {
-        return all(term).map(text -> new BigDecimal(text.replaceAll("[eE]", "?")));
+        return all(term).map(Conditions::number);
+    }
+
+    /** An exponent is not read, since a few characters could then make a number that takes for ever to divide. */
+    private static BigDecimal number(String text) {
+        return new BigDecimal(text.replaceAll("[eE]", "?"));
     }
 }

@@ -1,13 +1,16 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Limits;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
@@ -51,6 +54,42 @@ final class StatedFigures {
     /** Whether a bust gives figures that its trade had neither at first nor as it stands. */
     boolean contradicts(Amendment amendment, Kept.Root root) {
         ReportDetails stated = of(amendment);
+        return contradicts(stated, root)
+                || (stated != null
+                        && stated.isOfSummary()
+                        && stated.busted() != null
+                        && root.booked() != null
+                        && amendment instanceof ExecutionBust bust
+                        && state.versions.has(RuleChange.SPREADS_ARE_BUSTED_WHOLE)
+                        && contradictsAnotherLeg(bust));
+    }
+
+    /** The figures of all the legs are journaled first, and then their busts in order. So an earlier leg stands only if its bust was refused. */
+    private boolean contradictsAnotherLeg(ExecutionBust bust) {
+        List<Kept.Root> legs = new SummaryLegs(state.reports)
+                .of(bust.id(), summaryOf(bust.refExecId()))
+                .toList();
+        boolean isEarlier = true;
+        for (int i = 0; i < legs.size(); i++) {
+            Kept.Root leg = legs.get(i);
+            ExecutionId id = (ExecutionId) leg.original().id();
+            isEarlier &= !id.equals(bust.target());
+            String itsBust = ExecutionId.ofLeg(summaryOf(bust.id().execId()), i + 1);
+            if (isEarlier
+                    ? leg.booked() != null
+                    : itsBust.length() > Limits.MAX_NAME_LENGTH
+                            || contradicts(details.of(id.withExecId(itsBust)), leg)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static String summaryOf(String leg) {
+        return leg.substring(0, Math.max(0, leg.lastIndexOf('/')));
+    }
+
+    private boolean contradicts(@Nullable ReportDetails stated, Kept.Root root) {
         Trade booked = root.booked();
         return stated != null
                 && booked != null

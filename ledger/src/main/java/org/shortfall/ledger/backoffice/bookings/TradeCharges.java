@@ -43,6 +43,11 @@ final class TradeCharges {
         ofSummaries.booked(trade, isLate);
     }
 
+    void corrected(Trade original, Trade before, Trade booked) {
+        own.corrected(original, before, booked);
+        ofSummaries.corrected(original, before, booked);
+    }
+
     void giveUp(Execution trade) {
         own.giveUp(trade);
         ofSummaries.giveUp(trade);
@@ -85,6 +90,8 @@ final class TradeCharges {
         if (!(original instanceof Execution trade)) {
             return;
         }
+        own.busted(trade);
+        ofSummaries.busted(trade);
         if (version5.appliesTo(trade)) {
             version5.busted(trade);
         } else {
