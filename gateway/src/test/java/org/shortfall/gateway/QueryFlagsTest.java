@@ -23,7 +23,6 @@ class QueryFlagsTest {
     private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
     private static final String FUTURE =
             "'kind':'future','multiplier':1000,'contract_margin':'5000','spread_margin':'500','class':'JUN','expiry':'%s'";
-    private static final String CALL = "'kind':'call','underlying':'FIR','strike':'70','expiry':'%s'";
     private static final List<String> ACCOUNTS = List.of("SOUND", "WAITS", "IN-ELM", "IN-OAK");
 
     private HttpCluster cluster;
@@ -38,7 +37,7 @@ class QueryFlagsTest {
         define("GBP", 2, "'kind':'fx'");
         define("JUN", 70, FUTURE.formatted(today.plusDays(90)));
         define("MAR", 70, FUTURE.formatted(today.minusDays(2)));
-        define("CALL", 7, CALL.formatted(today.plusDays(90)));
+        define("CALL", 7, "'kind':'call','underlying':'FIR','strike':'70','expiry':'%s'".formatted(today.plusDays(90)));
         save("expiries", "'instrument':'MAR','price':'71'");
         save("expiries", "'instrument':'GONE','price':'72'");
         save("instruments", "'instrument':'DARK','kind':'stock','price':'70','feed':'dead'");
