@@ -1,0 +1,47 @@
+# Recorded histories of version 7
+
+A tester (a model) ran commit `b775914d` as real processes under faults, on five cores of a busy machine. Every run is here, in order, and no seed was run twice.
+R1 is a copy of [the recorder](../faults/record/README.md), with power cuts that drop unsynced writes. R2 uses the Python client, SPAN files, scoped tokens and venues that lose fills.
+R3 has faulty feeds, corporate actions and odd inputs. The flood outruns the leader's log, and checks totals, repeats and conflicts. Only the original of R1 is in the repository.
+
+| Seed | Recorder and voters | Faults | Reads | Verdict |
+|---|---|---|---|---|
+| 720001 | R2, 3 | 5: power cuts at a chosen call and after a kill; hung reads with a site dark | 16,286 | Held |
+| 730001 | R3, 3 | 4: a kill, flapping links, a cut, overlapping faults | 8,414 | Held |
+| 710001 | R1, 9 | 3: the same two power cuts; lossy links | 8,145 | **Failed** (1) |
+| 740001 | Flood, 9 | 3: a lone node is lost; a lagging witness; full witnesses | | Held for 3.6 million fills (2) |
+| 720002 | R2, 3 | 6: one clock stepped by 0.4 s to 25 hours; a lossy detour | 23,594 | **Failed** (3) |
+| 720003 | R2, 9 | 6: damage to a running node's journal; hung disks and pauses with a site dark | 34,739 | Held |
+| 740002 | Flood, 9 | 4: as in 740001 | | Held for 2.7 million fills |
+| 710002 | R1, 3 | 9: full disks, a rotten snapshot, a damaged journal, old disks, and cut, one-way and lossy links | 15,138 | Held |
+| 720004 | R2, 3, mixed with `2925636e` | 5: power cuts, a lost disk and failed writes, also in a pair | 28,804 | Held |
+| 740003 | Flood, 9 | 2: a lone node's reads hang, and it is lost | | No verdict (4) |
+| 730002 | R3, 3 | 2: a power cut; a recovery of shard 1 while symbols change | 15,002 | **Failed** (5) |
+| 740004 | Flood, 9 | 4: a lone node is lost; three series of stops, pauses, and full and lost disks | | Held for 3.7 million fills |
+| 710003 | R1, 9 | 4: full disks, a rotten snapshot, old disks, a lone node | 13,637 | **Failed** (6) |
+| 720005 | R2, 9 | 4: a replaced machine wakes; a site's clocks are stepped | 27,216 | Held |
+
+No run lost or doubled a saved fill, apart from what the recovery lost and was sent again. R3 once avoided dated repeats of undated rows whose time is earlier. It sent 6 here, and their checks passed.
+
+## The cause of each failure
+
+1. The checker had the old rules. From version 7 a cash break [flags an unpaid dividend](money-reported-twice.md) of its currency. The record passes once that is allowed. `faults/record/check_more.py` needs the same change.
+2. The flood's executions lacked a side and were all refused, so only numbered fills were checked.
+3. The checker was too strict. Tokens expired early or late at a node with a stepped clock, as [the manual](../docs/operations.md#expiry) says.
+4. The harness waited with no limit for a node to stop on SIGTERM while its reads hung. `StageThread.close` waits for the read, and had done so for over six minutes. The other two nodes had made their files again from the witnesses.
+5. One cause was the product's: 53 answers in shard 2 lacked actions that the recovered shard 1 had refused, 25 in all, most of them under symbols that it had lost. See the last bug below.
+   The checker wrongly judged 17 answers that lacked an action which had not come yet, or had been lost. It also forbade a 404 for a new account under `stale=ok`, which only a node that is out of touch promises to avoid. No fault had begun then.
+6. Not traced. A statement got no reply for about 50 s, so the run ended before its final exports. One node refused further statements for at least 30 s, as it was working on four, and the other two for about 10 s.
+   The cores were 6% idle and replays have a low priority, so starvation is likely, but a stuck replay is not ruled out. No other check failed.
+
+## Bugs
+
+Each came at least twice on real processes, and not with its trigger left out. The first four were found by reading the code.
+
+- With nine voters paired, two witnesses stood still while the other site lost its disks. The shard stopped, `status` did not say why, and their node refused `attest`.
+- A survivor that had restarted stood still after its partner was stopped with SIGTERM. It then took the third site's sound disk for a lost one.
+- The promises said that the wait after a standstill ends when all three can talk. Only `attest` ended it.
+- A lone node that had restarted believed only the first witness's clock. One that was 5 s slow kept every answer stale, even once it was corrected.
+- A recovered shard 1 refuses a dividend under a symbol that it has lost. Holders in other shards are not flagged until the change of symbol is sent again (`LostSymbolTest`).
+
+In memory, 2,289 random series of crashes, pauses, stops and cuts in a pair, with no disk lost, all healed by themselves once every voter ran.
