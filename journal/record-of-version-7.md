@@ -32,7 +32,7 @@ No run lost or doubled a saved fill, apart from what the recovery lost and was s
 5. One cause was the product's: 53 answers in shard 2 lacked actions that the recovered shard 1 had refused, 25 in all, most of them under symbols that it had lost. See the last bug below.
    The checker wrongly judged 17 answers that lacked an action which had not come yet, or had been lost. It also forbade a 404 for a new account under `stale=ok`, which only a node that is out of touch promises to avoid. No fault had begun then.
 6. Not traced. A statement got no reply for about 50 s, so the run ended before its final exports. One node refused further statements for at least 30 s, as it was working on four, and the other two for about 10 s.
-   The cores were 6% idle and replays have a low priority, so starvation is likely, but a stuck replay is not ruled out. No other check failed.
+   The cores were only 6% idle, so it may have been starvation, but a stuck replay is not ruled out. No other check failed.
 
 ## Bugs
 
