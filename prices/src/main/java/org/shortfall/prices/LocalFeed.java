@@ -47,6 +47,7 @@ final class LocalFeed {
     private boolean followsBreak;
     private boolean followsImage;
     private long replayEndNs = NEVER;
+    private long beforeBreakNs = NEVER;
     private long imageNs = NEVER;
     private long heardAtNs;
     private long advancedAtNs;
@@ -84,6 +85,7 @@ final class LocalFeed {
     void broke(BitSet named, long journaledNs) {
         latest.broke(named);
         replayEndNs = journaledNs;
+        beforeBreakNs = watermarkNs;
     }
 
     /** Call before taking the ticks of a message whose order is {@link Order#NEXT}. */
@@ -147,7 +149,7 @@ final class LocalFeed {
 
     /** A replay may have replaced a price that the copy's watermark covers, and that was still being withheld. */
     boolean hasGoneBack() {
-        return messageWatermarkNs < watermarkNs;
+        return messageWatermarkNs < Math.min(watermarkNs, beforeBreakNs);
     }
 
     boolean isReplaying() {
