@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -83,6 +84,14 @@ class AnyCopyTest {
     @ValueSource(longs = {165, 875, 2213, 2515})
     void soItIsAtANodeThatHasJustStarted(long seed) {
         soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "about one seed in 10,000 still has an old price fresh",
+            withExceptions = AssertionError.class)
+    void soItIsOnEverySeed() {
+        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(39_387);
     }
 
     private void play(Runnable someFault) {
