@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.shortfall</groupId>
     <artifactId>shortfall</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>shortfall-commands</artifactId>
   <description>What the product's commands share with the harness's</description>

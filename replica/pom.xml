@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.shortfall</groupId>
     <artifactId>shortfall</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>shortfall-replica</artifactId>
   <description>One shard replica, free of threads and sockets</description>

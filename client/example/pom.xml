@@ -15,7 +15,7 @@
     <dependency>
       <groupId>org.shortfall</groupId>
       <artifactId>shortfall-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
