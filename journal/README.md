@@ -148,6 +148,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [flags-of-queries.md](flags-of-queries.md): Where each reply's flags come from.
 - [shards-agree-after-a-recovery.md](shards-agree-after-a-recovery.md): Why a recovery's dismissal compares the shards, and what it leaves out.
 - [cost-of-version-7.md](cost-of-version-7.md): The benchmark before and after these fixes.
+- [record-of-version-7.md](record-of-version-7.md): Recorded runs under faults, checked against the promises.
 - [what-a-member-holds.md](what-a-member-holds.md): Whole snapshots, standstills, memory images and the high-water file.
 
 ## Mending 0.4.0

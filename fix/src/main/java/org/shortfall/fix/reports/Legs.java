@@ -97,7 +97,6 @@ record Legs(Heading heading, Securities securities) {
 
     /** In an ExecutionReport, LegQty is the whole order's. */
     private BigDecimal statedSize(Tags leg) {
-        Tags report = heading.report();
         if (leg.states(Field.LEG_LAST_QTY)) {
             return leg.number(Field.LEG_LAST_QTY);
         }
