@@ -8,6 +8,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
+from urllib.parse import quote
 
 from local_cluster import SITES, LocalCluster, wait_for
 from shortfall import Answer, Changed, Client, Gap, Heartbeat, Listed, Rejected, Stream, Unavailable
@@ -216,6 +217,11 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((forecast.actual.shortfall, forecast.supposed.shortfall), (Decimal("12.5"), Decimal("2.5")))
         self.assertIsNone(client.read("NOBODY"))
         self.assertEqual(len(client.read_tokens()), 1)
+        self.assertIn("tokens", client.get("/v1/tokens"))
+        self.assertIn(name, [holder["account"] for holder in client.get("/v1/instruments/ACME/exposure")["accounts"]])
+        path = "/v1/accounts/" + quote(name, safe="")
+        self.assertEqual(client.get(path + "/detail")["shortfall"], "12.50")
+        self.assertTrue(client.get(path + "/why", **{"from": 1})["stale"])
 
     def test_bad_requests_name_their_cause_and_change_nothing(self) -> None:
         client = self.open("CAREFUL")

@@ -58,7 +58,7 @@ class OrderTest(unittest.TestCase):
             **{"shard": 1, "position": self.position, "epoch": port, "token": f"t1-c-{self.position}"},
         }
         if "what-if" in path:
-            actual = {**answer, "stale": True}
+            actual: dict[str, object] = {**answer, "stale": True}
             return json.dumps({**answer, "actual": actual, "supposed": answer, "without_proposal": answer})
         return json.dumps({**answer, "accounts": [answer], "total": 1})
 

@@ -1,6 +1,7 @@
 """The values that calls return, and how they are read from the HTTP API's JSON."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from datetime import datetime
 from decimal import Decimal
@@ -64,12 +65,17 @@ class Answer(Margin, Freshness):
 
 @dataclass(frozen=True)
 class AnswerList(Freshness):
-    """`doubtful` has incomplete accounts that did not make the list. `partial_shards` may be missing from both."""
+    """`doubtful` has incomplete accounts that did not make the list. `partial_shards` may be missing from both.
+
+    Like `total`, `doubtful_total` counts those beyond the page too. `incomplete` says that a doubt may hide or misstate an account.
+    """
 
     accounts: tuple[Answer, ...]
     doubtful: tuple[Answer, ...]
     total: int
     partial_shards: tuple[int, ...]
+    incomplete: bool
+    doubtful_total: int
 
 
 @dataclass(frozen=True)
@@ -83,8 +89,27 @@ SLOW_CALL = Reason("slow_call", "stale", "the answer aged on its way to the clie
 F = TypeVar("F", bound=Freshness)
 
 
+def _older(age_ms: int, delay_s: float) -> int:
+    return min(UNKNOWN_AGE_MS, age_ms + math.ceil(delay_s * 1000))
+
+
+def parts_with_ages(data: object) -> Iterator[Json]:
+    if isinstance(data, dict) and data.keys() >= {"price_age_ms", "stale", "reasons"}:
+        yield data
+    if isinstance(data, (dict, list)):
+        for part in data.values() if isinstance(data, dict) else data:
+            yield from parts_with_ages(part)
+
+
+def age_in_place(data: Json, delay_s: float) -> None:
+    data["price_age_ms"] = _older(data["price_age_ms"], delay_s)
+    if data["price_age_ms"] > FRESH_MS and not data["stale"]:
+        data["stale"] = True
+        data["reasons"].append({name: value for name, value in vars(SLOW_CALL).items() if value})
+
+
 def aged(value: F, delay_s: float) -> F:
-    age_ms = min(UNKNOWN_AGE_MS, value.price_age_ms + math.ceil(delay_s * 1000))
+    age_ms = _older(value.price_age_ms, delay_s)
     if age_ms > FRESH_MS and not value.stale:
         return replace(value, price_age_ms=age_ms, stale=True, reasons=(*value.reasons, SLOW_CALL))
     return replace(value, price_age_ms=age_ms)
@@ -127,6 +152,8 @@ def answer_list_of(data: Json, delay_s: float) -> AnswerList:
         doubtful=answers_of(data.get("doubtful", []), delay_s),
         total=data["total"],
         partial_shards=tuple(data.get("partial_shards", ())),
+        incomplete=data["incomplete"],
+        doubtful_total=data.get("doubtful_total", 0),
     )
 
 

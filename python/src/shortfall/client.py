@@ -8,13 +8,26 @@ from dataclasses import replace
 from decimal import Decimal
 from urllib.parse import quote
 
-from shortfall.answers import Ack, Answer, AnswerList, Forecast, Json, answer_list_of, answer_of, forecast_of
+from shortfall.answers import (
+    Ack,
+    Answer,
+    AnswerList,
+    Forecast,
+    Json,
+    age_in_place,
+    answer_list_of,
+    answer_of,
+    answers_of,
+    forecast_of,
+    parts_with_ages,
+)
 from shortfall.errors import Rejected
 from shortfall.feed import Feed
 from shortfall.latest import LatestAnswers
 from shortfall.session import Session
 from shortfall.sites import Parameters, Reply, Sites, encode
 from shortfall.stream import Stream
+from shortfall.stream_order import StreamOrder
 
 Row = Mapping[str, object]
 
@@ -69,20 +82,19 @@ class Client:
     def read(self, account: str, *, stale_ok: bool = False) -> Answer | None:
         """The account's margin, or None for an unknown account. Check `stale` and `incomplete` before acting on it."""
         deadline = time.monotonic() + self._timeout_s
-        with self._latest.call():
-            while True:
-                try:
-                    reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
-                except Rejected as rejection:
-                    if rejection.status == 404:
-                        return None
-                    raise
-                aged_at = time.monotonic()
-                own = answer_of(reply.data, reply.delay_s())
-                latest = self._latest.in_order((own,), aged_at)[0]
-                # Before version 7 a what-if that overtook this call may be stale only for its proposal, so ask again.
-                if own.stale or not latest.stale or aged_at > deadline:
-                    return latest
+        while True:
+            try:
+                reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
+            except Rejected as rejection:
+                if rejection.status == 404:
+                    return None
+                raise
+            aged_at = time.monotonic()
+            own = answer_of(reply.data, reply.delay_s())
+            latest = self._latest.latest_of(own, aged_at)
+            # Before version 7 a what-if that overtook this call may be stale only for its proposal, so ask again.
+            if own.stale or not latest.stale or aged_at > deadline:
+                return latest
 
     def shortfalls(self, *, offset: int = 0, limit: int = 100, within: Decimal | None = None) -> AnswerList:
         """The accounts in shortfall, or with an excess under `within` times their requirement, the worst first."""
@@ -99,16 +111,22 @@ class Client:
         forecast = forecast_of(reply.data, reply.delay_s())
         # The supposed figures were worked out from this very answer, so it is noted but never replaced.
         as_read = reply.data.get("without_proposal") or reply.data["actual"]
-        self._latest.in_order((answer_of(as_read, reply.delay_s()),), aged_at)
+        self._latest.latest_of(answer_of(as_read, reply.delay_s()), aged_at)
         return forecast
 
     def get(self, path: str, **parameters: object) -> Json:
-        """Any other GET of the HTTP API, as the node wrote it: decimals are strings, and ages leave out the way back."""
-        return self._call(path, parameters, None, self._long_silence_s()).data
+        """Any other GET of the HTTP API, as JSON whose decimals are strings. Its ages include the way back."""
+        reply = self._call(path, parameters, None, self._long_silence_s())
+        parts = list(parts_with_ages(reply.data))
+        self._latest.in_order(answers_of([part for part in parts if "shortfall" in part], 0), reply.sent_at)
+        delay_s = reply.delay_s()
+        for part in parts:
+            age_in_place(part, delay_s)
+        return reply.data
 
     def stream(self, *, cursor: str | None = None, updates: Decimal | None = None) -> Stream:
         """Follows accounts into and out of shortfall, from a list of those in it or from an earlier event's cursor."""
-        return Stream(self._sites, self._session, self._latest, cursor, updates)
+        return Stream(self._sites, self._session, StreamOrder(self._latest, self.read), cursor, updates)
 
     def feed(self, name: str) -> Feed:
         """Publishes a price feed to every one of this client's URLs."""
@@ -130,18 +148,17 @@ class Client:
             self._sites.close()
         inherited.abandon()
         self._session.after_fork()
-        self._latest = LatestAnswers()
+        self._latest.after_fork()
 
     def _list(self, path: str, parameters: Parameters, silence_s: float) -> AnswerList:
-        with self._latest.call():
-            reply = self._call(path, parameters, None, silence_s)
-            aged_at = time.monotonic()
-            listed = answer_list_of(reply.data, reply.delay_s())
-            return replace(
-                listed,
-                accounts=self._latest.in_order(listed.accounts, aged_at),
-                doubtful=self._latest.in_order(listed.doubtful, aged_at),
-            )
+        reply = self._call(path, parameters, None, silence_s)
+        aged_at = time.monotonic()
+        listed = answer_list_of(reply.data, reply.delay_s())
+        return replace(
+            listed,
+            accounts=self._latest.in_order(listed.accounts, aged_at),
+            doubtful=self._latest.in_order(listed.doubtful, aged_at),
+        )
 
     def _long_silence_s(self) -> float:
         """Half of the time is kept for another site."""

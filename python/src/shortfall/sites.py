@@ -1,11 +1,12 @@
 """HTTP calls to a cluster, with failover between its sites."""
 
+import io
 import json
 import logging
 import os
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date, datetime
 from decimal import Decimal
@@ -23,6 +24,7 @@ LOG = logging.getLogger("shortfall")
 CONNECT_S = 1.0
 RETRY_S = 0.05
 PROBE_S = 1.0
+LONGEST_SHORT_BODY = 1 << 16
 
 Parameters = Mapping[str, object]
 
@@ -40,6 +42,11 @@ class Reply:
     def delay_s(self) -> float:
         """An upper bound on the time since the node wrote this reply."""
         return time.monotonic() - self.sent_at
+
+
+def is_adrift(data: Json) -> bool:
+    """Whether a reply or a heartbeat is stale for a cause that may be only its site's."""
+    return any(each["reason"] in ("out_of_touch", "shard_silent") for each in data.get("reasons", ()))
 
 
 def encode(body: object) -> bytes:
@@ -96,20 +103,38 @@ class Sites:
         if self._is_abandoned:
             raise Unavailable("a feed or a stream does not survive a fork: open it in the process that uses it")
 
-    def in_order(self) -> list[str]:
+    def in_order(self) -> Iterator[str]:
+        """Each URL once. The next is chosen only when it is needed, which for a stream may be days later."""
+        untried = list(self.urls)
+        while untried:
+            url = min(untried, key=lambda each: each in self._down)
+            untried.remove(url)
+            yield url
+
+    def should_leave(self, url: str) -> bool:
+        """For a node that is adrift. If it is ready all the same, it lacks a shard that no site can give."""
+        if url not in self._down and (failure := self._why_unready(url)):
+            self.failed(url, failure)
         with self._lock:
-            return sorted(self.urls, key=lambda url: url in self._down)
+            return url in self._down and not self._down.issuperset(self.urls)
 
     def request(
         self, url: str, path: str, parameters: Parameters, body: bytes | None, silence_s: float, stream: bool = False
     ) -> urllib3.HTTPResponse:
         """Asks one node once. A request with a body is a POST."""
         query = urlencode({name: value for name, value in parameters.items() if value is not None}, doseq=True)
+        headers, connect_s = dict(self._pool.headers), min(CONNECT_S, silence_s)
+        content: bytes | io.BytesIO | None = body
+        if body is not None and len(body) > LONGEST_SHORT_BODY:
+            # urllib3 applies its connect timeout to each write, and writes bytes all at once but a file in blocks.
+            content, connect_s = io.BytesIO(body), silence_s
+            headers["Content-Length"] = str(len(body))
         response = self._pool.request(
             "GET" if body is None else "POST",
             f"{url}{path}?{query}",
-            body=body,
-            timeout=urllib3.Timeout(connect=min(CONNECT_S, silence_s), read=silence_s),
+            body=content,
+            headers=headers,
+            timeout=urllib3.Timeout(connect=connect_s, read=silence_s),
             retries=False,
             preload_content=not stream,
         )
@@ -126,18 +151,27 @@ class Sites:
         raise Rejected(response.status, message, refusal.get("row"))
 
     def call(self, path: str, parameters: Parameters, body: bytes | None, silence_s: float, timeout_s: float) -> Reply:
-        """Leaves a node that is silent for `silence_s`. That doubles with each round, so a slow cluster still answers."""
+        """Leaves a node that is silent for `silence_s`. That doubles with each round, so a slow cluster still answers.
+
+        The stale reply of a site that is cut off is returned only if no other site does better.
+        """
         deadline = time.monotonic() + timeout_s
         failures: dict[str, Exception] = {}
+        adrift: Reply | None = None
         while not self.closed.is_set():
             for url in self.in_order():
                 sent_at = time.monotonic()
+                if adrift and (sent_at >= deadline or url in self._down):
+                    return adrift
                 if sent_at >= deadline:
                     causes = "; ".join(f"{each}: {failure}" for each, failure in failures.items())
                     raise Unavailable(f"no site answered within {timeout_s:g} s. {causes}")
                 try:
                     response = self.request(url, path, parameters, body, min(silence_s, deadline - sent_at))
-                    return Reply(json.loads(response.data, parse_float=Decimal), sent_at, resent=bool(failures))
+                    reply = Reply(json.loads(response.data, parse_float=Decimal), sent_at, resent=bool(failures))
+                    if not (is_adrift(reply.data) and self.should_leave(url)):
+                        return reply
+                    adrift = reply
                 except (HTTPError, SiteFailure, ValueError) as failure:
                     failures[url] = failure
                     self.failed(url, failure)
@@ -146,6 +180,8 @@ class Sites:
                     if failures and body is not None and rejection.status == 401:
                         raise Unavailable(f"an attempt had no answer, and the next was refused: {rejection}") from None
                     raise
+            if adrift:
+                return adrift
             silence_s *= 2
             self.closed.wait(RETRY_S)
         raise Unavailable("the client is closed")
@@ -158,11 +194,16 @@ class Sites:
         LOG.warning("%s is not serving: %s", url, failure)
         threading.Thread(target=self._probe, args=(url,), name="shortfall-probe", daemon=True).start()
 
+    def _why_unready(self, url: str) -> Exception | None:
+        try:
+            self.request(url, "/readyz", {}, None, PROBE_S)
+        except (HTTPError, SiteFailure, Rejected) as failure:
+            return failure
+        return None
+
     def _probe(self, url: str) -> None:
         while not self.closed.wait(PROBE_S):
-            try:
-                self.request(url, "/readyz", {}, None, PROBE_S)
-            except (HTTPError, SiteFailure, Rejected):
+            if self._why_unready(url):
                 continue
             LOG.info("%s is serving again", url)
             with self._lock:

@@ -11,15 +11,17 @@ from decimal import Decimal
 from urllib3.exceptions import HTTPError
 
 from shortfall.answers import UNKNOWN_AGE_MS, Json
-from shortfall.events import Changed, Event, Listed, event_of
-from shortfall.latest import LatestAnswers
+from shortfall.events import Event, event_of
 from shortfall.node_clock import NodeClock
 from shortfall.session import Session
-from shortfall.sites import RETRY_S, SiteFailure, Sites
+from shortfall.sites import RETRY_S, SiteFailure, Sites, is_adrift
+from shortfall.stream_order import StreamOrder
 
 # A node sends a heartbeat at least every 50 ms.
 MISSED_HEARTBEAT_S = 0.1
 SILENCE_S = 1.0
+# A stream's first heartbeats are adrift too, until every shard has given its list.
+ADRIFT_S = 0.25
 MOST_QUEUED_EVENTS = 1000
 
 
@@ -35,9 +37,9 @@ class Stream(Iterator[Event]):
     """An iterator of events, for one thread. It ends when it or its client is closed."""
 
     def __init__(
-        self, sites: Sites, session: Session, latest: LatestAnswers, cursor: str | None, updates: Decimal | None
+        self, sites: Sites, session: Session, order: StreamOrder, cursor: str | None, updates: Decimal | None
     ) -> None:
-        self._latest = latest
+        self._order = order
         self._sites = sites
         self._session = session
         self._updates = updates
@@ -60,15 +62,13 @@ class Stream(Iterator[Event]):
     def __next__(self) -> Event:
         self._sites.require_own_process()
         while self._is_open():
+            if correction := self._order.correction(self._given_cursor):
+                return correction
             item = self._take()
             now = time.monotonic()
             event = event_of(item.kind, self._given_cursor, item.data, now - item.sent_at)
-            if isinstance(event, Changed):
-                self._latest.in_order((event.answer,), now)
-            elif isinstance(event, Listed):
-                self._latest.in_order(event.accounts + event.doubtful, now)
-            if event is not None:
-                return event
+            if event and (ordered := self._order.in_order(event, now)):
+                return ordered
         raise StopIteration
 
     def _take(self) -> _Received:
@@ -109,7 +109,8 @@ class Stream(Iterator[Event]):
         parameters = {"last_event_id": self._received_cursor, "after": after, "updates": self._updates}
         sent_at = time.monotonic()
         response = self._sites.request(url, "/v1/shortfalls/stream", parameters, None, SILENCE_S, stream=True)
-        clock = NodeClock(sent_at, time.monotonic())
+        trusted_at = time.monotonic()
+        clock = NodeClock(sent_at, trusted_at)
         try:
             for fields in server_sent_events(response.stream()):
                 if not self._is_open():
@@ -120,6 +121,12 @@ class Stream(Iterator[Event]):
                 if fields["event"] == "heartbeat":
                     # Later events were sent after this one.
                     sent_at = clock.sent_at(data["sent_ms"], time.monotonic())
+                    if not is_adrift(data):
+                        trusted_at = time.monotonic()
+                    elif time.monotonic() - trusted_at > ADRIFT_S:
+                        if self._sites.should_leave(url):
+                            raise SiteFailure("the node is out of touch with a shard's leader")
+                        trusted_at = time.monotonic()
                 self._received_cursor = fields["id"]
                 self._put(_Received(fields["event"], fields["id"], data, sent_at))
         finally:

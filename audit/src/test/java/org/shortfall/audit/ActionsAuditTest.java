@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.model.Account;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
@@ -22,6 +23,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Method;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
@@ -223,6 +225,22 @@ class ActionsAuditTest {
                 .map(mover -> mover.instrument() + " " + mover.equity())
                 .containsExactly("EUR 100.00");
         assertThat(moved.other().equity()).isZero();
+    }
+
+    /** Its class bears the charge, and it was sold at its mark. */
+    @Test
+    void aHoldingThatChangesIsListedThoughItMovesNothingItself(@TempDir Path folder) {
+        Audit files = auditOf(
+                folder,
+                stock("ACME", 100),
+                Instrument.option("CALL", Kind.CALL, 3 * ONE, "ACME", 110 * ONE),
+                Account.complete("A", Method.PORTFOLIO, BigDecimal.ZERO),
+                account("B", 0),
+                new Fill("venue", 1, "A", "", "CALL", -5, 3 * ONE, 60));
+
+        assertThat(files.why("A", 5, 6).instruments())
+                .map(mover -> mover.instrument() + " " + mover.quantityAfter())
+                .containsExactly("ACME 0", "CALL -5");
     }
 
     /** A forked shard gets the first half from its parent. */

@@ -66,12 +66,14 @@ final class WhyCommand extends Subcommand {
         }
         TextTable table = new TextTable().add("INSTRUMENT", "EQUITY", "REQUIREMENT", "EXCESS", "QUANTITY", "MARK");
         for (Movement.Mover mover : movers.subList(0, Math.min(MOVERS_SHOWN, movers.size()))) {
+            // A class or a group has charges, but is never held.
+            boolean wasHeld = mover.markBefore() != null || mover.markAfter() != null;
             table.add(
                     mover.instrument(),
                     mover.equity(),
                     mover.requirement(),
                     mover.equity().subtract(mover.requirement()),
-                    change(mover.quantityBefore(), mover.quantityAfter()),
+                    wasHeld ? change(mover.quantityBefore(), mover.quantityAfter()) : "",
                     change(mover.markBefore(), mover.markAfter()));
         }
         out().println();

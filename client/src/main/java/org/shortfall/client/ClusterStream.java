@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +132,21 @@ final class ClusterStream implements Dispatcher.Standing {
     void onChanges(Listing changes, long agedNs) {
         Tag tag = changes.tag();
         advance(tag);
-        emitChanged(tag, inOrder(tag, changes.answers(), agedNs), inOrder(tag, changes.doubtful(), agedNs), List.of());
+        List<Boolean> wereShort =
+                changes.doubtful().stream().map(orderOf(tag)::isKnownAsShort).toList();
+        List<Answer> crossed = inOrder(tag, changes.answers(), agedNs);
+        List<Answer> others = inOrder(tag, changes.doubtful(), agedNs);
+        // What the node sends as a change of a flag is a crossing for a subscriber that a read has put out of step.
+        List<Answer> alsoCrossed = new ArrayList<>();
+        List<Answer> flagged = new ArrayList<>();
+        for (int row = 0; row < others.size(); row++) {
+            Answer answer = others.get(row);
+            (answer.margin().inShortfall() == wereShort.get(row) ? flagged : alsoCrossed).add(answer);
+        }
+        if (!alsoCrossed.isEmpty()) {
+            crossed = Stream.concat(crossed.stream(), alsoCrossed.stream()).toList();
+        }
+        emitChanged(tag, crossed, flagged, List.of());
     }
 
     void onUpdates(Listing updated, long agedNs) {

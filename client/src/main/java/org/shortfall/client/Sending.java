@@ -18,7 +18,7 @@ final class Sending {
     /** By shard. It throws if the call may not go on. */
     final Map<Integer, LongSupplier> stamps = new HashMap<>();
 
-    /** When a batch with some of its inputs was last answered, or else when it began. */
+    /** When a batch with some of its inputs was last answered, or else when it began. See also {@link InputQueue}. */
     long advancedNs = System.nanoTime();
 
     Sending(Caller caller, int inputs) {

@@ -51,6 +51,12 @@ final class StreamOrder {
         return disagreements.isEmpty();
     }
 
+    /** Whether the subscriber takes the account to be in shortfall, before an event in which the node saw no crossing. */
+    boolean isKnownAsShort(Answer streamed) {
+        Disagreement open = disagreements.get(streamed.account());
+        return (open == null ? streamed : open.given).margin().inShortfall();
+    }
+
     /** For when a new list replaces all that the subscriber knew. */
     void reset() {
         disagreements.clear();

@@ -79,9 +79,11 @@ public final class Gateway implements AutoCloseable {
         tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
         certificateExpiry = Tls.expiry(folder, node);
         metrics.includeCertificateExpiry(() -> certificateExpiry);
-        ClientOptions options = ClientOptions.ofNode(folder, node).failingWhenFull();
-        ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
-        streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
+        ClientOptions options = ClientOptions.ofNode(folder, node);
+        ClientOptions forReads =
+                options.failingWhenFull().pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT);
+        ownSite = ShortfallClient.open(forReads);
+        streams = ShortfallClient.open(forReads);
         trades = InputClients.open(options.withTimeout(WRITE_TIMEOUT));
         admin = InputClients.open(options.withTimeout(WRITE_TIMEOUT));
         router = new Router(

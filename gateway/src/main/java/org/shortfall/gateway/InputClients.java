@@ -10,8 +10,9 @@ record InputClients(ShortfallClient forShortCalls, ShortfallClient forLongCalls)
     /** A client has at least this many on their way at once. */
     private static final int MOST_ROWS_IN_SHORT_CALL = 8192;
 
+    /** A long call has a thread of its own, so it may wait for room in its client. A short one may be on a connection's. */
     static InputClients open(ClientOptions options) {
-        List<ShortfallClient> both = ShortfallClient.openGroup(options, 2);
+        List<ShortfallClient> both = ShortfallClient.openGroup(List.of(options.failingWhenFull(), options));
         return new InputClients(both.getFirst(), both.getLast());
     }
 

@@ -293,13 +293,23 @@ record InputEndpoints(
 
     private CompletableFuture<HttpReply> schedules(HttpCall call) {
         ScheduleRows rows = new ScheduleRows();
-        var _ = JsonBody.read(call, body -> body.rows(ScheduleRows.LAYOUT.columns(), rows::add));
+        List<String> names = JsonBody.read(call, body -> body.rows(ScheduleRows.LAYOUT.columns(), rows::add));
         List<Schedule> schedules = rows.schedules();
         requireRoom(List.copyOf(schedules));
         return reply(
                 call,
                 CompletableFuture.supplyAsync(
-                        () -> ScheduleUpload.send(schedules, some -> send(admin, call, some)), Gateway.WORKERS));
+                        () -> byRow(names, ScheduleUpload.send(schedules, some -> send(admin, call, some))),
+                        Gateway.WORKERS));
+    }
+
+    /** Gives each row the outcome of its schedule. The schedules are in the order of their first rows. */
+    private static List<Ack> byRow(List<String> scheduleNames, List<Ack> ofSchedules) {
+        Iterator<Ack> next = ofSchedules.iterator();
+        Map<String, Ack> byName = new HashMap<>();
+        return scheduleNames.stream()
+                .map(name -> byName.computeIfAbsent(name, _ -> next.next()))
+                .toList();
     }
 
     private void requireRoom(List<Input> inputs) {

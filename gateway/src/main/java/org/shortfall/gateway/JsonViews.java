@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -10,7 +11,9 @@ import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallPage;
+import org.shortfall.client.WitnessReport;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
@@ -72,7 +75,19 @@ public final class JsonViews {
 
     public static JsonObject status(ClusterConfig cluster, List<NodeReport> reports) {
         return Json.object(
-                "nodes", reports.stream().map(report -> node(cluster, report)).toList());
+                        "nodes",
+                        reports.stream().map(report -> node(cluster, report)).toList())
+                .with(
+                        "witnesses",
+                        WitnessReport.from(cluster, reports).stream()
+                                .map(JsonViews::witness)
+                                .toList());
+    }
+
+    static JsonObject addresses(ClusterConfig cluster) {
+        return Json.object(
+                "nodes",
+                cluster.nodes().stream().map(node -> address(cluster, node)).toList());
     }
 
     static JsonObject age(long ageMs, boolean stale, List<Reason> reasons) {
@@ -193,11 +208,20 @@ public final class JsonViews {
         field.add("epoch", tag.epoch());
     }
 
+    private static JsonObject witness(WitnessReport report) {
+        return Json.object("name", report.witness().name())
+                .with("state", report.state().name().toLowerCase(Locale.ROOT));
+    }
+
+    private static JsonObject address(ClusterConfig cluster, NodeConfig node) {
+        return Json.object("name", node.name())
+                .with("site", node.site())
+                .with("shard", node.shard())
+                .with("url", cluster.url(node));
+    }
+
     private static JsonObject node(ClusterConfig cluster, NodeReport report) {
-        return Json.object("name", report.node().name())
-                .with("site", report.node().site())
-                .with("shard", report.node().shard())
-                .with("url", cluster.url(report.node()))
+        return address(cluster, report.node())
                 .with("up", report.isUp())
                 .with("shards", report.status() == null ? List.of() : List.of(report.status()))
                 .with("problem", report.isUp() ? null : report.problem());

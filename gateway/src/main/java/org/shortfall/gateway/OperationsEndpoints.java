@@ -24,6 +24,9 @@ record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics,
                 HttpRoute.open("/readyz/fix", _ -> CompletableFuture.completedFuture(fixReadiness())),
                 HttpRoute.get(METRICS, _ -> ownStatus().thenApply(metrics::scrape)),
                 HttpRoute.get(
+                        "/v1/nodes",
+                        _ -> CompletableFuture.completedFuture(HttpReply.ok(JsonViews.addresses(client.cluster())))),
+                HttpRoute.get(
                         STATUS,
                         _ -> client.status()
                                 .thenApply(reports -> HttpReply.ok(JsonViews.status(client.cluster(), reports)))));

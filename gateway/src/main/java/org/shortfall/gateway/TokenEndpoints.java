@@ -22,9 +22,13 @@ import org.shortfall.model.Times;
 record TokenEndpoints(ApiTokens tokens, NodeCredentials credentials) {
     List<HttpRoute> routes() {
         return List.of(
-                admin(
+                // The list is confirmed with each shard's leader, so it covers any read token.
+                new HttpRoute(
                         HttpMethod.GET,
-                        "/v1/tokens",
+                        HttpRoute.split("/v1/tokens"),
+                        Role.ADMIN,
+                        Set.of("after"),
+                        false,
                         _ -> tokens.list().thenApply(all -> HttpReply.ok(Json.object("tokens", all)))),
                 admin(HttpMethod.POST, "/v1/tokens", this::issue),
                 admin(HttpMethod.DELETE, "/v1/tokens/{name}", this::revoke));

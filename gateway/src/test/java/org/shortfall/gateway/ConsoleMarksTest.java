@@ -347,6 +347,48 @@ class ConsoleMarksTest {
         }
     }
 
+    @Test
+    @Order(11)
+    void aTokenForSomeAccountsGetsEveryWarningAndIsOfferedOtherNodes(@TempDir Path folder) throws Exception {
+        try (HttpCluster own = new HttpCluster(folder, 2, false)) {
+            String debtor = own.nameIn(2, "ALDER");
+            own.save("/v1/instruments", "[{'instrument':'YEW','kind':'stock','price':'100'}]");
+            own.save("/v1/schedules", "[{'schedule':'GOLD','long_rate':'0.5'}]");
+            own.save("/v1/accounts", "[{'account':'%s','cash':'-5','schedule':'GOLD'}]".formatted(debtor));
+            own.save(
+                    "/v1/unbooked-reports",
+                    "[{'source':'drop','exec_id':'e','account':'%s','cause':'unread'}]".formatted(debtor));
+            String secret = own.save("/v1/tokens", "{'name':'alder','roles':['read'],'accounts':['ALDER*']}")
+                    .get("secret")
+                    .asText();
+            String url = own.folder.config().url(own.folder.config().node("c1"));
+            browser.signIn(url, secret);
+            browser.sees("#list-rows .name", debtor);
+            browser.seesPart("#account-schedule:not(.is-stale)", "GOLD");
+            browser.seesPart("#node-troubles", "firm-wide token");
+            browser.sees("#feeds-empty");
+            tab("exposure");
+            browser.submit("#exposure [name=instrument]", "YEW");
+            browser.sees("#exposure tbody a", debtor);
+            tab("why");
+            browser.submit("#why [name=from]", "1");
+            browser.sees("#why .about .flag", "STALE", "INCOMPLETE");
+            tab("list");
+
+            List.of("a2", "b2", "c2").forEach(own::stopNode);
+            browser.seesPart("#list-gaps", "any account of shard 2 that has just fallen short");
+            browser.seesPart("#account-schedule.is-stale", "GOLD");
+            browser.open(url);
+            browser.seesPart("#list-gaps", "every account of shard 2");
+            browser.sees("#list-empty", "Waiting for the node.");
+
+            own.gateways.remove("c1").close();
+            browser.sees("#health", "NO CONNECTION");
+            browser.await("#other-nodes a", names -> names.containsExactlyInAnyOrder("a1", "a2", "b1", "b2"));
+            browser.driver.get("about:blank");
+        }
+    }
+
     private static void open(String fragment) {
         browser.signIn(cluster.folder.config().url(cluster.folder.config().node("a1")) + "/" + fragment, "read");
     }

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The console's modules, called in a browser with fixed replies, so that nothing depends on timing. */
 @Tag("network")
@@ -31,9 +30,6 @@ class ConsoleModulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Two charges with one subject and rule, and no legs, share their open state",
-            withExceptions = AssertionError.class)
     void openingOneHouseChargeLeavesAnotherClosed() {
         assertThat(run("""
                 const { drawCharges } = await import("/charges.js");
@@ -48,13 +44,11 @@ class ConsoleModulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The note is drawn before the status is refused, and is never taken back",
-            withExceptions = AssertionError.class)
     void aTokenThatMayNotSeeTheStatusIsNotToldThatNoFeedHasSentPrices() {
         assertThat(run("""
                 const { ClusterPanel } = await import("/cluster-panel.js");
-                const panel = new ClusterPanel({ call: () => Promise.reject({ status: 403 }) });
+                const panel = new ClusterPanel({
+                  call: async (url) => (url === "v1/status" ? Promise.reject({ status: 403 }) : { nodes: [] }) });
                 panel.draw(true);
                 while (!document.getElementById("node-troubles").textContent.includes("firm-wide token")) {
                   await new Promise((resolve) => setTimeout(resolve));
@@ -66,33 +60,51 @@ class ConsoleModulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The shards are known only from the status, which a token for some accounts may not see",
-            withExceptions = AssertionError.class)
     void aListLacksASilentShardThoughTheStatusIsUnknown() {
         assertThat(run("""
                 const { diagnose } = await import("/diagnosis.js");
-                const stream = { reasons: [{ reason: "shard_silent", detail: "shard 2" }], hasListed: (shard) => shard === 1 };
-                return diagnose(stream, { nodes: [], nodesElsewhere: [] }).missingShards.join();
+                const reasons = [{ reason: "shard_silent", message: "a shard is silent (shard 2)" }];
+                const stream = { reasons, hasListed: (shard) => shard === 1 };
+                return diagnose(stream, { nodes: [], addresses: [], nodesElsewhere: [] }).missingShards.join();
                 """)).isEqualTo("2");
     }
 
     @Test
-    @ExpectedToFail(value = "The panel reads a node's peers only for their lag", withExceptions = AssertionError.class)
     void aDeadWitnessIsNamed() {
         assertThat(run("""
                 const { ClusterPanel } = await import("/cluster-panel.js");
                 const peers = [{ name: "a1-w1", silent_ms: 15000, witness_counts: false }];
                 const replica = { name: "a1", site: "a", role: "leader", position: 1, serving: true, verified: true, feeds: [], peers };
                 const nodes = [{ name: "a1", site: "a", shard: 1, url: location.origin, up: true, shards: [replica] }];
-                const panel = new ClusterPanel({ call: async () => ({ nodes }) });
+                const panel = new ClusterPanel({ call: async () => ({ nodes, witnesses: [{ name: "a1-w1", state: "down" }] }) });
                 while (panel.nodes.length === 0) await new Promise((resolve) => setTimeout(resolve));
                 panel.draw(true);
                 return ["nodes", "node-troubles"].map((id) => document.getElementById(id).textContent).join();
                 """)).contains("a1-w1");
     }
 
-    /** An error in the script is thrown as the driver's exception, so it is never taken for the expected failure. */
+    @Test
+    void aChargeIsRoundedAsTheCommandsRoundIt() {
+        assertThat(run("""
+                const { money } = await import("/decimal.js");
+                return ["2348.0125", "-0.001", "7.10000", "0.999", "5", "-0.00"].map(money).join(" ");
+                """)).isEqualTo("2,348.02 −0.01 7.10 1.00 5.00 0.00");
+    }
+
+    @Test
+    void theChargeOfAGroupIsNotShownAsAHoldingOfNothing() {
+        assertThat(run("""
+                const { askWhy } = await import("/past-questions.js");
+                const none = { equity: "0", requirement: "0", reasons: [], position: 0, quantity_before: "0" };
+                const movement = Object.fromEntries("from to before after prices terms cash trades other".split(" ").map((it) => [it, none]));
+                const instruments = [
+                  { ...none, instrument: "OIL", requirement: "900", quantity_after: "0" },
+                  { ...none, instrument: "CALL", quantity_after: "-5", mark_after: "3" }];
+                const { tables } = await askWhy({ read: () => ({ ...movement, instruments, reasons: [] }) }, "A", { from: "5m", to: "" });
+                return tables[1].rows.map(([name]) => name).join().replaceAll(String.fromCharCode(160), " ");
+                """)).isEqualTo("OIL: charges,CALL: 0 → −5 at 3.00");
+    }
+
     private static String run(String script) {
         browser.open(cluster.folder.config().url(cluster.folder.config().node("a1")));
         return String.valueOf(browser.driver.executeScript("return (async () => {" + script + "})();"));

@@ -29,7 +29,8 @@ class EnvelopeTest {
             "{'instrument':'%s','kind':'stock','price':'100','feed':'%s','good_until':'2099-01-01T00:00:00Z'}";
 
     /** A stream has its own order, and the others read no replicated state. */
-    private static final Set<String> NO_ENVELOPE = Set.of("/v1/shortfalls/stream", "/v1/status", "/metrics");
+    private static final Set<String> NO_ENVELOPE =
+            Set.of("/v1/shortfalls/stream", "/v1/status", "/v1/nodes", "/metrics");
 
     /** Where a reply has its tags, unless it is an answer or has a list of them. */
     private static final Map<String, List<String>> TAGS = Map.of(

@@ -3,12 +3,20 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.Ack;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
 import org.shortfall.model.Token;
 
 @Tag("network")
@@ -74,6 +82,28 @@ class LongCallTest {
             long ofFills = position(cluster.post("a1", "/v1/fills", fills));
 
             assertThat(ofFills).isLessThan(position(longCall.get()));
+        }
+    }
+
+    /** Together they have more rows than a client may have in flight. */
+    @Test
+    void theLongestCallsAreAllSavedThoughTheyComeAtOnce(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 1, false);
+                InputClients clients =
+                        InputClients.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()))) {
+            cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
+            cluster.save("/v1/accounts", "[{'account':'W'}]");
+            List<List<Input>> calls = Stream.of("history", "venue", "branch")
+                    .map(source -> IntStream.range(0, 200_000)
+                            .<Input>mapToObj(row -> new Fill(source, row, "W", "", "ACME", 1, 50 * Decimals.ONE, 1))
+                            .toList())
+                    .toList();
+
+            List<CompletableFuture<List<Ack>>> sent = calls.stream()
+                    .map(rows -> clients.forCall(rows).submitAll(rows))
+                    .toList();
+
+            assertThat(sent).map(acks -> acks.join().size()).containsOnly(200_000);
         }
     }
 

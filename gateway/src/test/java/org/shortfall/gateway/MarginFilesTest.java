@@ -67,6 +67,24 @@ class MarginFilesTest {
         }
     }
 
+    @Test
+    void eachRowHasTheOutcomeOfItsSchedule() throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 1, false)) {
+            cluster.save("/v1/instruments", "[{'instrument':'PINE','kind':'stock','price':100}]");
+
+            HttpCluster.Result reply = HttpCluster.patiently(() -> cluster.post("a1", "/v1/schedules", """
+                    [{"schedule": "GOLD", "long_rate": 0.3},
+                     {"schedule": "GOLD", "instrument": "PINE", "long_rate": 0.4},
+                     {"schedule": "RETAIL", "instrument": "PINEE", "long_rate": 0.5},
+                     {"schedule": "GOLD", "minimum_equity": 5}]"""));
+
+            reply.isError(422, "row 3");
+            assertThat(reply.json().findValuesAsText("status"))
+                    .map("refused"::equals)
+                    .containsExactly(false, false, true, false);
+        }
+    }
+
     private static HttpCluster.Result loadSpan(HttpCluster cluster, String node, String file) throws Exception {
         return HttpCluster.patiently(() -> cluster.send(
                 cluster.request(node, "/v1/span", cluster.folder.adminToken()).POST(BodyPublishers.ofString(file))));

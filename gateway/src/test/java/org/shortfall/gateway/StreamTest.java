@@ -106,6 +106,31 @@ class StreamTest {
         }
     }
 
+    /** An account that holds only cash has no price whose age would show it. */
+    @Test
+    void aReplayedEventIsAsOldAsItsEpoch(@TempDir Path folder) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 1, false)) {
+            cluster.save("/v1/accounts", "[{'account':'A','complete':true}]");
+            String cash = "[{'account':'A','source':'bank','sequence':%d,'amount':'%d'}]";
+            String cursor;
+            try (Events events = new Events(cluster, "a1", "")) {
+                cursor = events.nextNews().id();
+                cluster.save("/v1/cash", cash.formatted(1, -5));
+                assertThat(events.nextNews().type()).isEqualTo("enter");
+            }
+            cluster.save("/v1/cash", cash.formatted(2, 5));
+            Thread.sleep(1000);
+
+            try (Events events = new Events(cluster, "b1", cursor)) {
+                JsonNode replayed = events.nextNews().data();
+
+                assertThat(replayed.get("shortfall").asText()).isEqualTo("5.00");
+                assertThat(replayed.get("price_age_ms").asInt()).isGreaterThanOrEqualTo(1000);
+                assertThat(replayed.get("stale").asBoolean()).isTrue();
+            }
+        }
+    }
+
     private static void openAccounts(HttpCluster cluster, int count) throws Exception {
         cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'100'}]")
                 .ok();

@@ -82,7 +82,9 @@ public record Movement(
 
     private static List<Mover> largest(List<Mover> movers) {
         return movers.stream()
-                .filter(mover -> mover.equity.signum() != 0 || mover.requirement.signum() != 0)
+                .filter(mover -> mover.equity.signum() != 0
+                        || mover.requirement.signum() != 0
+                        || mover.quantityBefore.compareTo(mover.quantityAfter) != 0)
                 .sorted(Comparator.comparing((Mover mover) ->
                                 mover.equity.subtract(mover.requirement).abs())
                         .reversed()

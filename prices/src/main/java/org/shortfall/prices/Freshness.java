@@ -290,6 +290,12 @@ public final class Freshness {
                 : roundUpToMs(time.bounds().ageNs(watermark, nowNs, wallNs(nowNs)));
     }
 
+    /** An upper bound on how long ago a time of the journal was. */
+    public int sinceMs(long timeNs) {
+        long nowNs = clock.monotonicNs();
+        return roundUpToMs(Math.max(0, Math.max(wallNs(nowNs), time.bounds().lateNs(nowNs)) - timeNs));
+    }
+
     private long wallNs(long nowNs) {
         return Math.max(clock.wallNs(), time.provedNs(nowNs));
     }

@@ -58,7 +58,7 @@ export class AccountPanel {
     fill(byId("account-reasons"), reasons, () => element("li"), setText);
     byId("account-body").hidden = !answer && Boolean(problem);
     drawFigures(answer);
-    drawSchedule(answer && detail);
+    drawSchedule(answer && detail && asShown(detail, !answer.stale));
     this.#breakdown.draw(this.#tabs.current, Boolean(answer?.stale));
   }
 
@@ -109,6 +109,7 @@ function drawSchedule(detail) {
   const line = byId("account-schedule");
   line.hidden = !detail?.schedule;
   if (line.hidden) return;
+  line.classList.toggle("is-stale", detail.stale);
   const { schedule, requirement, regulatory_requirement: regulatory } = detail;
   setText(line, `Schedule ${schedule}: house requirement ${money(requirement)}, regulatory ${money(regulatory)}`);
 }

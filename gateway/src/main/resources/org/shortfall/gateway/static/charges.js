@@ -8,8 +8,12 @@ const opened = new Set();
 export function drawCharges(table, charges) {
   while (table.tBodies.length > charges.length) table.lastElementChild.remove();
   while (table.tBodies.length < charges.length) table.append(createCharge());
+  // A schedule can make several charges on one subject, whose workings change with the prices.
+  const counts = new Map();
   charges.forEach((charge, index) => {
-    drawCharge(table.tBodies[index], charge);
+    const name = JSON.stringify([charge.subject, charge.rule, charge.legs.map((leg) => leg.instrument).sort()]);
+    counts.set(name, (counts.get(name) ?? 0) + 1);
+    drawCharge(table.tBodies[index], charge, `${name}${counts.get(name)}`);
   });
 }
 
@@ -34,17 +38,16 @@ function createCharge() {
   return element("tbody", {}, summary, element("tr", { className: "working" }, working));
 }
 
-function drawCharge(node, charge) {
+function drawCharge(node, charge, key) {
   const [summary, working] = node.rows;
   const [subject, rule, sum] = summary.cells;
-  const key = JSON.stringify([charge.subject, charge.rule, charge.legs.map((leg) => leg.instrument).sort()]);
   setCell(subject, { text: charge.subject, title: charge.subject });
   setCell(rule.firstChild, { text: charge.rule, title: charge.working });
   setCell(rule.lastChild, scenario(charge.worst_scenario));
   setCell(sum, amount(charge.amount, charge.currency));
   rule.firstChild.onclick = () => {
     if (!opened.delete(key)) opened.add(key);
-    drawCharge(node, charge);
+    drawCharge(node, charge, key);
   };
   rule.firstChild.ariaExpanded = String(opened.has(key));
   working.hidden = !opened.has(key);

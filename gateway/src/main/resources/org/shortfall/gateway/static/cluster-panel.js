@@ -9,13 +9,40 @@ import { every, Poll } from "./poll.js";
 const REREAD_MS = 1000;
 /** A node gives up on the others after 2 s. */
 const HELD_UP_MS = 5000;
+const WITNESS_TROUBLES = {
+  not_voting: "is not voting: it is catching up, or its disk is full or has stalled",
+  down: "is down: no node hears it",
+  unknown: "is not known to run: no node of its shard answers",
+};
 
 export class ClusterPanel {
   #status;
+  #isLimited = false;
   #servingElsewhere = null;
 
   constructor(api) {
-    this.#status = new Poll(every(REREAD_MS), () => api.call("v1/status"));
+    this.#status = new Poll(every(REREAD_MS), () => this.#read(api));
+  }
+
+  /** A token for some accounts is told only where the nodes are. */
+  async #read(api) {
+    if (this.#isLimited) return { addresses: (await api.call("v1/nodes")).nodes };
+    try {
+      return await api.call("v1/status");
+    } catch (error) {
+      if (error.status !== 403) throw error;
+      this.#isLimited = true;
+      return this.#read(api);
+    }
+  }
+
+  /** Each node's name, site, shard and URL, even without the status. */
+  get addresses() {
+    return this.#status.value?.addresses ?? this.nodes;
+  }
+
+  get ailingWitnesses() {
+    return (this.#status.value?.witnesses ?? []).filter(({ state }) => state !== "voting");
   }
 
   /** As last known, even once the connection is lost. */
@@ -26,7 +53,7 @@ export class ClusterPanel {
   /** The node that served this page, if the page reached it by its address in the cluster's configuration, or as localhost. */
   get ownNode() {
     const origin = location.origin.replace("//localhost:", "//127.0.0.1:");
-    return this.nodes.find(({ url }) => [origin, location.origin].includes(new URL(url).origin));
+    return this.addresses.find(({ url }) => [origin, location.origin].includes(new URL(url).origin));
   }
 
   get areReadsHeldUp() {
@@ -42,11 +69,11 @@ export class ClusterPanel {
    * are the ones to try. Those of this site may have gone with this node.
    */
   get nodesElsewhere() {
-    return this.#servingElsewhere ?? this.nodes.filter(({ site }) => site !== this.ownNode?.site);
+    return this.#servingElsewhere ?? this.addresses.filter(({ site }) => site !== this.ownNode?.site);
   }
 
   draw(connected) {
-    if (this.#status.error?.status === 403) {
+    if (this.#isLimited) {
       setText(byId("node-troubles"), "The cluster's status needs a firm-wide token.");
       return;
     }
@@ -63,8 +90,11 @@ export class ClusterPanel {
     };
     fillTable(byId("nodes"), distinct("shard").map(row));
     const ailing = nodes.flatMap((node) => node.shards).filter(({ serving, verified }) => !serving || !verified);
-    const explain = (item, { name, explanation }) => setText(item, `${name}: ${explanation}`);
-    fill(byId("node-troubles"), ailing, () => element("p", { className: "note" }), explain);
+    const troubles = [
+      ...ailing.map(({ name, explanation }) => `${name}: ${explanation}`),
+      ...this.ailingWitnesses.map(({ name, state }) => `▲ Witness ${name} ${WITNESS_TROUBLES[state]}.`),
+    ];
+    fill(byId("node-troubles"), troubles, () => element("p", { className: "note" }), setText);
     showFlags(byId("cluster-flags"), { stale });
     byId("nodes").classList.toggle("is-stale", stale);
     drawFeeds(nodes, stale);

@@ -4,10 +4,10 @@ const DECIMAL = /^([+-]?)(\d*)(?:\.(\d*))?$/;
 const TYPED = /^[+-]?((\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d*)?|\.\d+)$/;
 const MOST_ROWS = 50_000;
 
-/** Rounded half away from zero. */
+/** Rounded away from zero, as the commands print money and as a requirement is rounded. */
 export function toCents(decimal) {
   const [, sign, whole, fraction = ""] = DECIMAL.exec(decimal);
-  const cents = (BigInt(whole + fraction.padEnd(3, "0").slice(0, 3)) + 5n) / 10n;
+  const cents = BigInt(whole + fraction.padEnd(2, "0").slice(0, 2)) + (/[1-9]/.test(fraction.slice(2)) ? 1n : 0n);
   return sign === "-" ? -cents : cents;
 }
 

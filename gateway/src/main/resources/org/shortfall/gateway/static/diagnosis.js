@@ -6,27 +6,42 @@ import { duration } from "./time.js";
 const HOLDERS_ONLY = ["never_priced", "old_price", "future_price", "late_tick", "shard_behind"];
 
 /**
- * Gives {state, word, reason, offers, holderReasons, missingShards, downShards}. The state is "live", "stale" or "lost".
- * The list lacks the accounts of a missing shard, and has those of one that is down as they last were.
+ * Gives {state, word, reason, offers, holderReasons, missingShards, laggingShards, downShards}.
+ * The state is "live", "stale" or "lost". The list lacks the accounts of a missing shard, and has those of a lagging one
+ * as they last were. Those of a shard that is down can't be read.
  */
 export function diagnose(stream, cluster) {
   const reasons = stream.reasons;
-  const shards = [...new Set(cluster.nodes.map((node) => node.shard))];
+  const silent = distinct(reasons.filter(({ reason }) => reason === "shard_silent").flatMap(shardNamedBy));
+  const shards = distinct([...cluster.addresses.map((node) => node.shard), ...silent]);
+  const hasStatus = cluster.nodes.length > 0;
   const isLed = (shard) => cluster.nodes.some((node) => node.shard === shard && node.shards[0]?.serving);
   const isAdrift = reasons.some(({ reason }) => reason === "out_of_touch" || reason === "shard_silent");
-  const downShards = isAdrift ? shards.filter((shard) => !isLed(shard)) : [];
+  const unled = isAdrift && hasStatus ? shards.filter((shard) => !isLed(shard)) : [];
+  const suspects = distinct([...unled, ...silent]);
   return {
     offers: [],
     holderReasons: reasons.filter(({ reason }) => HOLDERS_ONLY.includes(reason)),
     missingShards: shards.filter((shard) => !stream.hasListed(shard)),
-    downShards,
-    ...(lost(stream, cluster) ?? heldUp(cluster) ?? (isAdrift ? adrift(cluster, downShards) : inTouch(stream))),
+    // A node that is out of touch does not say with which shard.
+    laggingShards: isAdrift && suspects.length === 0 ? shards : suspects,
+    downShards: hasStatus ? unled : silent,
+    ...(lost(stream, cluster) ?? heldUp(cluster) ?? (isAdrift ? adrift(cluster, unled) : inTouch(stream))),
   };
 }
 
 /** Such as "shard 2" or "shards 1, 2". */
 export function nameShards(shards) {
   return `${shards.length > 1 ? "shards" : "shard"} ${shards.join(", ")}`;
+}
+
+function shardNamedBy({ message }) {
+  const [, shard] = /\(shard (\d+)\)$/.exec(message) ?? [];
+  return shard ? [Number(shard)] : [];
+}
+
+function distinct(shards) {
+  return [...new Set(shards)].sort((one, other) => one - other);
 }
 
 function lost(stream, cluster) {

@@ -19,7 +19,8 @@ export function drawFeeds(nodes, stale) {
   fillHeadings(byId("feeds"), [["Feed", "name"], ...sites.map((site) => [`Site ${site}`, "number"])]);
   fillTable(byId("feeds"), feeds.map(row));
   byId("feeds").classList.toggle("is-stale", stale);
-  byId("feeds-empty").hidden = stale || feeds.length > 0 || !nodes.every((node) => node.shards[0]?.serving);
+  const areAllHeard = nodes.length > 0 && nodes.every((node) => node.shards[0]?.serving);
+  byId("feeds-empty").hidden = stale || feeds.length > 0 || !areAllHeard;
 }
 
 /** A site has a node for each shard, and is as late as the latest. The other sites cover for a feed that misses one. */

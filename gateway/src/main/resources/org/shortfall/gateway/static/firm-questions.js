@@ -42,6 +42,8 @@ export async function askExposure(api, { instrument, rows }) {
   const row = (holder) => [accountCell(holder), grouped(holder.quantity), money(holder.value), options(holder.options)];
   return {
     summary: `${holders} ${exposure.instrument} or options on it.${gaps(exposure)}`,
+    paragraphs:
+      exposure.doubtful_total > 0 ? [`A doubt may hide a holding in ${grouped(exposure.doubtful_total)} more.`] : [],
     tables: [
       {
         words: ["The firm"],
@@ -49,6 +51,7 @@ export async function askExposure(api, { instrument, rows }) {
         rows: [side("Long", exposure.long), side("Short", exposure.short), side("Net", exposure.net)],
       },
       { words: ["Account"], figures: ["Quantity", "Value, USD", "Options' value"], rows: exposure.accounts.map(row) },
+      { words: ["May hold it too"], figures: [], rows: exposure.doubtful.map((answer) => [accountCell(answer)]) },
     ],
     flags: { ...exposure, overridden: isOverridden },
     ofPresent: true,

@@ -55,7 +55,7 @@ export function showFlags(parent, flags) {
   const update = (badge, kind) => {
     badge.className = `flag ${kind}`;
     const reasons = (flags.reasons ?? []).filter(({ flag }) => flag === kind);
-    badge.title = [MEANINGS[kind], ...reasons.map(({ message }) => message)].join("\n");
+    badge.title = [MEANINGS[kind], ...new Set(reasons.map(({ message }) => message))].join("\n");
     setText(badge, flags[kind] === true ? kind : flags[kind]);
   };
   fill(parent, kinds, () => element("span"), update);

@@ -42,7 +42,7 @@ export class ListPanel {
     document.addEventListener("keydown", (event) => this.#shortcut(event));
   }
 
-  draw({ state, missingShards, downShards }, overridden) {
+  draw({ state, missingShards, laggingShards, downShards }, overridden) {
     const connected = state !== "lost";
     const held = this.#rows.first > HELD_BELOW_ROW;
     if (!held) this.#sort();
@@ -57,7 +57,7 @@ export class ListPanel {
     // A read of a shard that is down takes seconds to fail, and would hold up the others.
     this.#inView = this.#inView.filter(({ answer }) => !downShards.includes(answer.shard));
     this.#rows.draw(this.#entries, this.#selection.account, connected);
-    const gaps = this.#watchlist.rankedAt ? describeGaps(missingShards, downShards) : "";
+    const gaps = this.#watchlist.rankedAt ? describeGaps(missingShards, laggingShards) : "";
     const { shortCount, doubtfulCount } = this.#watchlist;
     const count = `${gaps ? "At least " : ""}${grouped(shortCount)}`;
     setText(byId("shortfall-count"), this.#watchlist.rankedAt ? count : "Accounts");
@@ -127,9 +127,10 @@ export class ListPanel {
   }
 }
 
-function describeGaps(missing, down) {
+function describeGaps(missing, lagging) {
   if (missing.length > 0) return `Partial list: it lacks every account of ${nameShards(missing)}.`;
-  return down.length > 0 ? `Partial list: it lacks any account of ${nameShards(down)} that has just fallen short.` : "";
+  if (lagging.length === 0) return "";
+  return `Partial list: it lacks any account of ${nameShards(lagging)} that has just fallen short.`;
 }
 
 function describeOverrides(names) {

@@ -118,6 +118,8 @@ paths:
     get:
       operationId: listTokens
       summary: "The API tokens, revoked ones too (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
       responses:
         "200":
           description: OK
@@ -300,7 +302,7 @@ paths:
   /v1/schedules:
     post:
       operationId: setSchedules
-      summary: "Replace each house schedule that the rows name, whole. There is one result for each schedule (role admin)"
+      summary: "Replace each house schedule that the rows name, whole. Each row has the result of its schedule (role admin)"
       parameters:
         - $ref: "#/components/parameters/after"
       requestBody:
@@ -831,6 +833,30 @@ paths:
         "200":
           description: The breaks, if any
           content: {application/json: {schema: {$ref: "#/components/schemas/Breaks"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: "Where the nodes are. Unlike the status, it needs no firm-wide token (role read)"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, site, shard, url]
+                      properties:
+                        name: {$ref: "#/components/schemas/Name"}
+                        site: {$ref: "#/components/schemas/Name"}
+                        shard: {type: integer, format: int64}
+                        url: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -1786,6 +1812,14 @@ components:
       required: [nodes]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        witnesses:
+          type: array
+          items:
+            type: object
+            required: [name, state]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              state: {type: string, enum: [voting, not_voting, down, unknown]}
     Node:
       type: object
       required: [name, site, shard, url, up, shards]

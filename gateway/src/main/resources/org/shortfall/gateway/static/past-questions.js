@@ -48,7 +48,7 @@ export async function askWhy(api, account, fields) {
     ],
     flags: {
       stale: movement.stale,
-      reasons: movement.reasons,
+      reasons: [...movement.reasons, ...movement.before.reasons, ...movement.after.reasons],
       incomplete: movement.before.incomplete || movement.after.incomplete,
       overridden: movement.overridden,
     },
@@ -80,8 +80,11 @@ function describeSpan({ from, to }) {
   return `From ${describeMoment(from)} to ${describeMoment(to)}.`;
 }
 
-/** An instrument has no mark at the end where it was not held. */
+/** An instrument has no mark at the end where it was not held. A class or a group has charges, but is never held. */
 function describeInstrument(part) {
+  if (!part.mark_before && !part.mark_after) {
+    return toCents(part.requirement) === 0n ? part.instrument : `${part.instrument}: charges`;
+  }
   const moved = (...ends) => [...new Set(ends)].join("\u00a0→\u00a0");
   const quantities = moved(grouped(part.quantity_before), grouped(part.quantity_after));
   const marks = moved(...[part.mark_before, part.mark_after].filter(Boolean).map(price));

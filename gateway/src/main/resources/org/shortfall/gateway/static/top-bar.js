@@ -7,7 +7,7 @@ import { openSignedIn } from "./session.js";
 
 const MOST_NAMED = 4;
 
-export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCount, overridden) {
+export function drawTopBar(health, { nodes, ownNode: own, ailingWitnesses }, watchlist, doubtCount, overridden) {
   const live = health.state === "live";
   byId("desk").dataset.health = health.state;
   setText(byId("health"), health.word);
@@ -17,10 +17,8 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
   const counts = `${grouped(shortCount)}${doubtfulCount > 0 ? ` + ${grouped(doubtfulCount)} in doubt` : ""}`;
   setText(document.querySelector("title"), `${live ? counts : health.word.toUpperCase()} · Shortfall`);
   const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
-  setText(
-    byId("node-trouble"),
-    live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : describeSilent(nodes),
-  );
+  const ofNodes = live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : describeSilent(nodes);
+  setText(byId("node-trouble"), ofNodes || describeWitnesses(ailingWitnesses.length));
   drawOtherNodes(health.offers);
 
   showFlags(byId("page-flags"), {
@@ -35,6 +33,10 @@ function describeSilent(nodes) {
   const names = nodes.filter(({ up }) => !up).map(({ name }) => name);
   const more = names.length > MOST_NAMED ? ` and ${names.length - MOST_NAMED} more` : "";
   return names.length === 0 ? "" : `▲ No answer from ${names.slice(0, MOST_NAMED).join(", ")}${more}`;
+}
+
+function describeWitnesses(count) {
+  return count === 0 ? "" : `▲ ${count} ${count === 1 ? "witness" : "witnesses"} not voting`;
 }
 
 function drawOtherNodes(nodes) {

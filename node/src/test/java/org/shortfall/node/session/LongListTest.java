@@ -64,6 +64,27 @@ class LongListTest extends WithCluster {
         assertThat(list).isNotDone();
     }
 
+    @Test
+    void anotherLongListWaitsItsTurn() throws Exception {
+        CompletableFuture<List<Ack>> behind = client.submitAll(IntStream.range(0, 9000)
+                .mapToObj(row -> fill(2 * ROWS + row, first, 1))
+                .toList());
+
+        answerSlowlyUntil(behind);
+
+        assertThat(behind.join()).hasSize(9000);
+    }
+
+    @Test
+    void aLongListBehindOneThatHasStoppedFails() throws Exception {
+        CompletableFuture<List<Ack>> behind = client.submitAll(IntStream.range(0, 9000)
+                .mapToObj(row -> fill(2 * ROWS + row, first, 1))
+                .toList());
+        node.heldReplies.take().run();
+
+        assertFails(behind, UNAVAILABLE, "did not answer within 4000 ms");
+    }
+
     private void answerSlowlyUntil(CompletableFuture<?> end) throws InterruptedException {
         while (!end.isDone()) {
             Runnable reply = node.heldReplies.poll(PER_BATCH.toMillis(), TimeUnit.MILLISECONDS);

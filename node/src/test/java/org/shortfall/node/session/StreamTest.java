@@ -203,6 +203,25 @@ class StreamTest extends WithCluster {
         assertThat(returned.cursor()).isNotEqualTo(hidden.cursor());
     }
 
+    @Test
+    void soIsOneThatReturnsWithAChangeOfItsFlag() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(events::add);
+        var sink = cluster.node("a1").followers.take().sink();
+        client.submit(FakeCluster.fill(1, first, 2)).join();
+        client.read(first).join();
+        Tag listed = new Tag(1, 0, 0);
+        sink.onList(listed, List.of(FakeShard.answer(first, -1, listed)), List.of(), System.nanoTime());
+        assertThat(next(StreamEvent.Listed.class).accounts()).isEmpty();
+
+        Tag later = new Tag(1, 9, 1);
+        sink.onChanges(later, List.of(), List.of(FakeShard.answer(first, -1, later)), System.nanoTime());
+
+        StreamEvent.Changed returned = next(StreamEvent.Changed.class);
+        assertThat(returned.accounts()).map(Answer::tag).containsExactly(later);
+        assertThat(returned.flagged()).isEmpty();
+    }
+
     private StreamCursor cursorAtEpoch(ShortfallClient client, long epoch) throws InterruptedException {
         try (Subscription _ = client.subscribe(events::add)) {
             cluster.node("a1").followers.take().sink().onList(tag(1, epoch), List.of(), List.of(), System.nanoTime());

@@ -292,6 +292,10 @@ public final class Answers {
         return unordered || !progress.isInTouch(clock.monotonicNs());
     }
 
+    int sinceMs(Tag tag) {
+        return freshness.sinceMs(tag.timeNs());
+    }
+
     public Aging now(boolean markStale) {
         return new Aging(markStale, Freshness.NOT_KNOWN, clock.monotonicNs());
     }

@@ -77,7 +77,9 @@ public final class ShortfallStream {
                     return;
                 }
                 subscription.afterEpoch = afterEpoch;
-                missed.forEach(crossings -> deliver(crossings, List.of(subscription)));
+                // An account that uses no feed has no price whose age would show how old its event is.
+                missed.forEach(
+                        crossings -> deliver(crossings, answers.sinceMs(crossings.tag()), List.of(subscription)));
                 following.add(subscription);
             });
         }
@@ -115,16 +117,16 @@ public final class ShortfallStream {
 
     public void onSwept(Crossings crossings) {
         lastSwept = crossings.tag();
-        deliver(crossings, following);
+        deliver(crossings, 0, following);
     }
 
-    private void deliver(Crossings crossings, List<Subscription> subscriptions) {
+    private void deliver(Crossings crossings, int leastAgeMs, List<Subscription> subscriptions) {
         if (crossings.size() == 0 || subscriptions.isEmpty()) {
             return;
         }
         Answers.Aging aging = answers.now(false);
-        List<Answer> changes = lazily(crossings.accounts(), aging);
-        List<Answer> flagged = lazily(crossings.flagged(), answers.now(false));
+        List<Answer> changes = lazily(crossings.accounts(), aging, leastAgeMs);
+        List<Answer> flagged = lazily(crossings.flagged(), answers.now(false), leastAgeMs);
         for (Subscription subscription : subscriptions) {
             if (!subscription.cancelled && crossings.tag().epoch() > subscription.afterEpoch) {
                 subscription.afterEpoch = crossings.tag().epoch();
@@ -139,6 +141,17 @@ public final class ShortfallStream {
      */
     private static List<Answer> lazily(List<TaggedValuation> values, Answers.Aging aging) {
         return new LazyList<>(values.size(), () -> aging.answers(values));
+    }
+
+    private static List<Answer> lazily(List<TaggedValuation> values, Answers.Aging aging, int leastAgeMs) {
+        return leastAgeMs == 0
+                ? lazily(values, aging)
+                : new LazyList<>(
+                        values.size(),
+                        () -> values.stream()
+                                .map(aging::answer)
+                                .map(answer -> answer.agedBy(Math.max(0, leastAgeMs - answer.priceAgeMs())))
+                                .toList());
     }
 
     public void heartbeat() {
