@@ -4,4 +4,4 @@
 - **How it shows:** Two `executions` rows with the same first five columns and different instruments do not refuse their file. The first is booked, and the second is a flagged `conflict`.
 - **Cause:** `RowKey.text` has the instrument, as a spread's legs may share an ExecID. The file's check can't tell whether the shard knows them as legs.
 - **Fix:** The file is refused unless `--legs-share-ids` says that they are legs. Sound files of such legs now need that option.
-- **Test:** `faults/options/one_key_in_two_instruments_loads.py`, and `UnclearFilesTest.legsOnOneSideMayShareTheirSummarysExecId`.
+- **Test:** `UnclearFilesTest.legsOnOneSideMayShareTheirSummarysExecId`.

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
@@ -119,9 +118,6 @@ class OpeningEndTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An account that was defined under version 5 has no opening to end",
-            withExceptions = AssertionError.class)
     void anAccountFromBeforeTheUpgradeIsFlaggedWhileItsPositionsLoad() {
         desk = deskOf(Version.V5);
         open(1000);
