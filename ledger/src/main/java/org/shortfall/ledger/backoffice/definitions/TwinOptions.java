@@ -19,20 +19,31 @@ record TwinOptions(Sections state) {
         if (!state.instruments.isOption(id) || !state.versions.has(RuleChange.EARLY_OSI_SYMBOLS)) {
             return;
         }
-        for (int earlier : state.instruments.twinsOf(id)) {
-            if (state.names.instruments().survives(earlier) && stoodInFor(earlier, id)) {
-                state.doubts.noteOnHolders(
-                        earlier, Reason.Cause.TWIN_OPTION, state.postings.presentNs(), _ -> true, false);
-            }
+        List<Integer> twins = state.instruments.twinsOf(id);
+        if (twins.isEmpty()) {
+            return;
+        }
+        Instrument underlying = state.instruments.given(state.instruments.underlying(id));
+        List<String> symbols = OsiNames.symbolsOf(state.instruments.given(id), underlying);
+        // Once two options fit a symbol, it finds neither, so a third shows nothing new.
+        List<Integer> fitting = symbols.isEmpty()
+                ? List.of()
+                : twins.stream()
+                        .filter(earlier ->
+                                state.names.instruments().survives(earlier) && answersTo(earlier, underlying, symbols))
+                        .limit(2)
+                        .toList();
+        if (fitting.size() == 1) {
+            state.doubts.noteOnHolders(
+                    fitting.getFirst(), Reason.Cause.TWIN_OPTION, state.postings.presentNs(), _ -> true, false);
         }
     }
 
-    private boolean stoodInFor(int earlier, int option) {
-        Instrument first = state.instruments.given(earlier);
-        Instrument underlying = state.instruments.given(state.instruments.underlying(option));
-        Directory before = Directory.of(List.of(first, underlying));
-        return state.names.instruments().namesOf(earlier).stream().allMatch(name -> OsiSymbol.parse(name) == null)
-                && OsiNames.symbolsOf(state.instruments.given(option), underlying).stream()
-                        .anyMatch(symbol -> OsiNames.resolve(symbol, before).equals(first.instrument()));
+    private boolean answersTo(int option, Instrument underlying, List<String> symbols) {
+        Instrument given = state.instruments.given(option);
+        Directory alone = Directory.of(List.of(given, underlying));
+        return state.names.instruments().namesOf(option).stream().allMatch(name -> OsiSymbol.parse(name) == null)
+                && symbols.stream()
+                        .anyMatch(symbol -> OsiNames.resolve(symbol, alone).equals(given.instrument()));
     }
 }
