@@ -16,6 +16,7 @@
   | Refuse them for a fixed time | The fills are booked once it is over |
 
 - **Narrowed:** It no longer passes in silence. A node notes the writers that it admits until every shard has answered it (`UnconfirmedTokens`). If the revocation of one then comes from a shard that had not, the node opens
-  the gap `revoked-NAME`. `UnconfirmedTokensTest` and `TokenTest.aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts` cover it. The notes are in memory, so a node that restarts again before the other
-  shard returns forgets them, and `admin.token` is not noted. Journaling them would take a new kind of input.
+  the gap `revoked-NAME`. `UnconfirmedTokensTest` and `TokenTest.aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts` cover it. `admin.token` is not noted, as revoking it needs every shard.
+  The notes were first kept only in memory, and a tester of that fix (a model) lost the flag by restarting the shard again. They are now in `NAME.unconfirmed-tokens`, with any gap that is not saved yet. A call does not wait for that write.
+  So the gap comes only once the admitting node is up, and not at all if its machine is lost, or if it dies before the write ends. Journaling the notes would close both, and would take a new kind of input.
 - **Cost:** One round of questions after an outage of over a second, or up to two seconds if another shard is down.

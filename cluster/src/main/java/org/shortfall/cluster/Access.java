@@ -36,28 +36,18 @@ public interface Access {
         };
     }
 
-    default boolean isAdminToken(String apiToken) {
-        return false;
-    }
-
     default boolean isNodesSecret(String apiToken) {
         return false;
     }
 
     /** The same, and the cluster's own nodes if they have no certificates to be known by. */
     default Access withNodesOf(ClusterFolder cluster) {
-        NodeCredentials credentials = cluster.nodeCredentials();
-        String nodeHash = IssueToken.hashOf(credentials.nodeToken());
+        String nodeHash = IssueToken.hashOf(cluster.nodeCredentials().nodeToken());
         Access others = this;
         return new Access() {
             @Override
             public Supplier<Grant> grantOf(String apiToken) {
                 return !cluster.config().tls() && isNodesSecret(apiToken) ? () -> ADMIN : others.grantOf(apiToken);
-            }
-
-            @Override
-            public boolean isAdminToken(String apiToken) {
-                return IssueToken.hashOf(apiToken).equals(credentials.adminHash());
             }
 
             @Override

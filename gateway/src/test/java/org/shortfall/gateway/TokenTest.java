@@ -1,5 +1,7 @@
 package org.shortfall.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,11 +136,12 @@ class TokenTest {
                 .orElseThrow();
     }
 
-    @Test
-    void aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts(boolean restartsAgain) throws Exception {
         List<String> first = List.of("a1", "b1", "c1");
         List<String> second = List.of("a2", "b2", "c2");
-        try (HttpCluster own = new HttpCluster(folder.resolve("in turns"), 2, false);
+        try (HttpCluster own = new HttpCluster(folder.resolve("in turns " + restartsAgain), 2, false);
                 ShortfallClient admin = ShortfallClient.open(ClientOptions.of(own.folder, "a", own.folder.adminToken())
                         .withTimeout(Duration.ofSeconds(3)))) {
             String account = own.nameIn(1, "A");
@@ -153,6 +156,10 @@ class TokenTest {
             HttpCluster.patiently(() -> own.send(own.request("a1", "/v1/cash", secret)
                             .POST(HttpRequest.BodyPublishers.ofString(cash.replace('\'', '"')))))
                     .ok();
+            if (restartsAgain) {
+                first.forEach(own::stopNode);
+                first.forEach(own::startNode);
+            }
 
             second.forEach(own::startNode);
 
@@ -225,6 +232,17 @@ class TokenTest {
             String old = revokeAdminTokenWhileC1IsDown(own);
 
             assertThat(own.send(own.request("c1", "/metrics", old)).status()).isIn(401, 503);
+        }
+    }
+
+    @Test
+    void anEarlierAdminTokenIsRefusedThoughItsFolderHasTheNodesKeys() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("replaced"), 1, true)) {
+            Files.writeString(own.folder.adminTokenFile(), "0123456789abcdef".repeat(4));
+
+            try (ShortfallClient earlier = ShortfallClient.open(ClientOptions.of(own.folder, "a", own.folder.adminToken()))) {
+                assertThatThrownBy(new ApiTokens(earlier).list()::join).hasMessageContaining("unknown or revoked");
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Executions.DAY;
 import static org.shortfall.ledger.Inputs.account;
@@ -73,6 +74,17 @@ class OtherSourcesTest {
         addRow(copy, 199, "T", 1);
         assertThat(rig.apply(copy).outcomes()).containsOnly(SAVED);
         assertThat(causes().contains(Reason.Cause.BOOKED_TWICE)).isEqualTo(isFlagged);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An execution costs a read for each other source that has its ExecID", withExceptions = AssertionError.class)
+    void anExecIdThatHundredsOfSourcesHaveCostsOnlyAFewProbes() {
+        IntStream.range(0, 200).forEach(source -> rig.apply(trade(source, "T", source + 1)));
+        long before = rig.store.probes();
+
+        rig.apply(trade(200, "T", 999));
+
+        assertThat(rig.store.probes() - before).isLessThan(50);
     }
 
     @Test

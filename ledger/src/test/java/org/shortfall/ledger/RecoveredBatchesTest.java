@@ -1,5 +1,8 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.RevokeToken;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -84,6 +87,34 @@ class RecoveredBatchesTest {
         assertThat(recovered.second.rig.ledger.rolesOf(token.hash()))
                 .isEqualTo(recovered.first.rig.ledger.rolesOf(token.hash()))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A recovery ends only the tokens that its backup knows", withExceptions = AssertionError.class)
+    void soIsOneThatWasIssuedAfterTheBackup() {
+        IssueToken token = new IssueToken("late", IssueToken.hashOf("secret"), Set.of(Role.ADMIN), Scope.UNNAMED, 0);
+        lost.decide(NOW, token);
+        lost.carry();
+        lost.decide(NOW + 10, new RevokeToken("late"));
+
+        recovered.first.rig.apply(new Restoration(NOW + 60));
+        recovered.decide(NOW + 70, new GapDismissal(GapDismissal.RECOVERY, "kim", "reconciled"));
+        recovered.first.rig.ledger.propagation().toSend(0).forEach(lost.second.rig::apply);
+
+        assertThat(lost.second.rig.ledger.rolesOf(token.hash())).isEmpty();
+    }
+
+    @Test
+    void theOtherShardTellsWhatARecoveryEndedFromWhatAnOperatorRevoked() {
+        List<String> names = List.of("honest", "stolen");
+        names.forEach(name -> recovered.decide(NOW, new IssueToken(name, IssueToken.hashOf(name), Set.of(Role.ADMIN), Scope.UNNAMED, 0)));
+        recovered.carry();
+        recovered.decide(NOW + 10, new RevokeToken("stolen"));
+
+        recovered.first.rig.apply(new Restoration(NOW + 60));
+        recovered.carry();
+
+        assertThat(names).filteredOn(recovered.second.rig.ledger.propagation()::wasEndedByRecovery).containsExactly("honest");
     }
 
     private void assertTakenAfterRecovery() {

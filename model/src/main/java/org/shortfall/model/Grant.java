@@ -47,7 +47,7 @@ public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
     private static final Refusal UNKNOWN = new Refusal(Cause.UNKNOWN_TOKEN, "the API token is unknown or revoked");
     private static final Refusal CANNOT_TELL = new Refusal(
             Cause.UNDECIDED,
-            "this node is catching up or cut off, and can't tell whether the API token is revoked. It still accepts admin.token from its own host");
+            "this node is catching up or cut off, and can't tell whether the API token is revoked. It still accepts admin.token from a command on its own host that can read its key");
 
     public Grant(Set<Role> roles, Knowledge knowledge) {
         this(roles, knowledge, Holder.UNBOUND);

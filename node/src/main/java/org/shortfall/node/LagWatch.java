@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
-import org.shortfall.client.ShardSender;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.ApiToken;
@@ -66,8 +65,8 @@ final class LagWatch implements AutoCloseable {
     /** By shard. One is asked only while this shard lacks a revocation of its. */
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
-    LagWatch(ShardSender sender, NodeConfig node, PropagationLag lag) {
-        client = sender.client();
+    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag, LateRevocations lateRevocations) {
+        this.client = client;
         this.lag = lag;
         shard = node.shard();
         lag.setAwaitsOtherShards(true);
@@ -75,7 +74,7 @@ final class LagWatch implements AutoCloseable {
                 .filter(other -> other != node.shard())
                 .boxed()
                 .toList();
-        lateRevocations = new LateRevocations(sender, shard);
+        this.lateRevocations = lateRevocations;
         unconfirmed.addAll(others);
         lag.whenBack(() -> {
             unconfirmed.addAll(others);
@@ -134,7 +133,7 @@ final class LagWatch implements AutoCloseable {
                                 decidingShardHeardNs = System.nanoTime();
                             }
                             if (!status.value().awaitsRevocation() && unconfirmed.remove(other)) {
-                                findLateRevocations();
+                                lateRevocations.find(unconfirmed);
                             }
                             return askWhatIsRevoked(other, status);
                         }))
@@ -145,13 +144,9 @@ final class LagWatch implements AutoCloseable {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
         refuseWhatIsRevoked();
-        findLateRevocations();
+        lateRevocations.find(unconfirmed);
         asked.run();
         lateRevocations.send();
-    }
-
-    private synchronized void findLateRevocations() {
-        lag.tokensRevokedUnawares(Set.copyOf(unconfirmed)).forEach(lateRevocations::add);
     }
 
     private CompletableFuture<?> askWhatIsRevoked(int other, Seen<PropagationStatus> status) {

@@ -33,12 +33,16 @@ public final class PropagationLag {
         progress.setLackedRevocations(lacked);
     }
 
-    /** See {@link UnconfirmedTokens#review}. */
-    public synchronized List<String> tokensRevokedUnawares(Set<Integer> unheard) {
+    public UnconfirmedTokens unconfirmedTokens() {
+        return progress.unconfirmedTokens;
+    }
+
+    /** See {@link UnconfirmedTokens#review}. A recovery ends every token as a precaution, which casts no doubt on what they sent. */
+    public List<String> tokensRevokedUnawares(Set<Integer> unheard) {
         Ledger ledger = progress.latest();
         return ledger == null
                 ? List.of()
-                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken);
+                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken).stream().filter(token -> !ledger.propagation().wasEndedByRecovery(token)).toList();
     }
 
     /** While it is set, every answer is stale. */

@@ -17,20 +17,44 @@ import org.shortfall.model.Role;
  * them would stop a sound shard for as long as another is down. So the node remembers them, and reports any that turns out to have
  * been revoked.
  */
-final class UnconfirmedTokens {
+public final class UnconfirmedTokens {
     private static final Set<Role> READ_ONLY = Set.of(Role.READ);
+    private static final String ADMITTED = "admitted.";
+    private static final String TAKEN = "taken.";
 
     private final Map<String, String> namesByHash = new ConcurrentHashMap<>();
     private volatile boolean isNoting;
+    private volatile Runnable onNoted = () -> {};
 
-    // These are confined to the thread that reviews.
     private final Set<String> revokedHere = new HashSet<>();
     private final Map<Integer, Long> takenFromUnheard = new HashMap<>();
 
+    /** Goes on from the {@link #notes} of an earlier start, and runs {@code onNoted} whenever a token is added to them. */
+    public synchronized void resume(Map<String, String> notes, Runnable onNoted) {
+        this.onNoted = onNoted;
+        notes.forEach((key, value) -> {
+            if (key.startsWith(ADMITTED)) {
+                namesByHash.put(key.substring(ADMITTED.length()), value);
+            } else if (key.matches(TAKEN + "\\d{1,9}") && value.matches("\\d{1,18}")) {
+                takenFromUnheard.put(Integer.valueOf(key.substring(TAKEN.length())), Long.valueOf(value));
+            }
+        });
+    }
+
+    /** What must outlast a restart. It is empty unless some token is in question. */
+    public synchronized Map<String, String> notes() {
+        Map<String, String> notes = new HashMap<>();
+        namesByHash.forEach((hash, name) -> notes.put(ADMITTED + hash, name));
+        if (!notes.isEmpty()) {
+            takenFromUnheard.forEach((shard, batch) -> notes.put(TAKEN + shard, batch.toString()));
+        }
+        return notes;
+    }
+
     /** Any thread. */
     void note(String hash, Grant grant) {
-        if (isNoting && grant.knowledge() == Grant.Knowledge.CURRENT && !READ_ONLY.containsAll(grant.roles())) {
-            namesByHash.putIfAbsent(hash, grant.holder().name());
+        if (isNoting && grant.knowledge() == Grant.Knowledge.CURRENT && !READ_ONLY.containsAll(grant.roles()) && namesByHash.putIfAbsent(hash, grant.holder().name()) == null) {
+            onNoted.run();
         }
     }
 
@@ -40,7 +64,7 @@ final class UnconfirmedTokens {
      * @param unheard the shards whose revocations from the node's absence may still be missing
      * @param taken by shard, the last batch that has come from it
      */
-    List<String> review(Set<Integer> unheard, Predicate<String> isRevoked, IntToLongFunction taken) {
+    synchronized List<String> review(Set<Integer> unheard, Predicate<String> isRevoked, IntToLongFunction taken) {
         List<String> revoked = namesByHash.keySet().stream().filter(isRevoked).toList();
         boolean hasNews = takenFromUnheard.entrySet().stream()
                 .anyMatch(before -> taken.applyAsLong(before.getKey()) != before.getValue());

@@ -13,7 +13,7 @@ import org.shortfall.model.Scope;
 
 /** A node of shard 1 has come back, and shard 2 may be down. */
 class UnconfirmedTokensTest {
-    private final UnconfirmedTokens tokens = new UnconfirmedTokens();
+    private UnconfirmedTokens tokens = new UnconfirmedTokens();
     private final Set<String> revoked = new HashSet<>();
     private long taken;
 
@@ -30,6 +30,22 @@ class UnconfirmedTokensTest {
 
         assertThat(review()).containsExactly("venue");
         assertThat(review()).isEmpty();
+    }
+
+    @Test
+    void soIsOneWhoseRevocationCameWhileTheNodeWasRestarting() {
+        assertThat(review(2)).isEmpty();
+        assertThat(tokens.notes()).isEmpty();
+        admit("venue", Role.FILLS);
+        UnconfirmedTokens restarted = new UnconfirmedTokens();
+        restarted.resume(tokens.notes(), () -> {});
+        tokens = restarted;
+
+        revoked.add("venue");
+        taken++;
+
+        assertThat(review()).containsExactly("venue");
+        assertThat(tokens.notes()).isEmpty();
     }
 
     @Test

@@ -1,13 +1,12 @@
 package org.shortfall.transport;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterConfig;
@@ -47,14 +46,11 @@ public final class Dialer {
 
     /** For a client with the admin token. A node whose key is in the folder is shown that key, to prove that the call is from its host. */
     public static Dialer ofAdministrator(ClusterFolder folder, String site) {
-        return new Dialer(
-                folder,
-                site,
-                null,
-                folder.config().nodes().stream()
-                        .filter(node ->
-                                Files.isReadable(folder.privateKey(node)) && Files.isReadable(folder.certificate(node)))
-                        .collect(Collectors.toMap(NodeConfig::name, node -> Tls.forDialingPeer(folder, node))));
+        Map<String, Tls> ofOwnHost = new HashMap<>();
+        for (NodeConfig node : folder.config().nodes()) {
+            Tls.forProvingHost(folder, node).ifPresent(tls -> ofOwnHost.put(node.name(), tls));
+        }
+        return new Dialer(folder, site, null, ofOwnHost);
     }
 
     /**
@@ -91,8 +87,9 @@ public final class Dialer {
                                 channel, loop, Connection.Credential.NONE, false, null, listeners));
                     },
                     failed);
+            int lane = ofOwnHost.containsKey(node.name()) ? Hello.PROVES_ONLY_HOST : 0;
             Handshake.greet(
-                    channel, new Hello(config.id(), node.shard(), Hello.CLIENT, config.memberNumber(node), 0, 0, 0));
+                    channel, new Hello(config.id(), node.shard(), Hello.CLIENT, config.memberNumber(node), lane, 0, 0));
         });
         return result;
     }

@@ -13,12 +13,16 @@ import java.util.UUID;
  *
  * @param from the sender's member number, or {@link #CLIENT}
  * @param to the receiver's
- * @param lane which of the sockets between two peers this is
+ * @param lane which of the sockets between two peers this is. A client gives 0 or {@link #PROVES_ONLY_HOST}
  * @param session names the sender's end of a link between peers, and changes whenever that end starts afresh
  * @param peerSession the receiver's session as the sender knows it, or 0
  */
 record Hello(UUID cluster, int shard, int from, int to, int lane, long session, long peerSession) {
     static final int CLIENT = -1;
+
+    /** The caller shows a node's key only to prove where it is, and asks to be judged by its token. */
+    static final int PROVES_ONLY_HOST = 1;
+
     static final int VERSION = 7;
     private static final int GREETING = 0x53484f52;
     private static final int REFUSAL = 0x53484e4f;

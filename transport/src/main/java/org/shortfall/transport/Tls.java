@@ -1,5 +1,9 @@
 package org.shortfall.transport;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.security.SignatureException;
+import java.security.Signature;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -37,6 +41,7 @@ import org.shortfall.model.InvalidInputException;
 
 /** One end's TLS, which trusts only the cluster's own authority. In a cluster without TLS it does nothing. */
 public final class Tls {
+    private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
     private static final String TLS_13 = "TLSv1.3";
 
     /** Checking a certificate takes milliseconds, which the loop can't spare. */
@@ -133,6 +138,32 @@ public final class Tls {
         return folder.config().tls()
                 ? of(folder, client(folder).keyManager(key(folder, node), certificates(folder, node)))
                 : NONE;
+    }
+
+    /** Empty unless the folder has a key of that node's which would pass a handshake. Most calls need none, so a bad one must not stop them. */
+    static Optional<Tls> forProvingHost(ClusterFolder folder, NodeConfig node) {
+        if (!Files.isReadable(folder.privateKey(node))) {
+            return Optional.empty();
+        }
+        try {
+            X509Certificate certificate = certificate(folder.certificate(node));
+            certificate.checkValidity();
+            requirePair(key(folder, node), certificate);
+            return Optional.of(forDialingPeer(folder, node));
+        } catch (InvalidInputException | GeneralSecurityException e) {
+            LOG.warn("The key of {} can't prove that calls are from its host: {}", node.name(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static void requirePair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance("SHA256withECDSA");
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new SignatureException("it does not belong to the certificate beside it");
+        }
     }
 
     void secureAccepted(Channel channel) {

@@ -196,6 +196,33 @@ class ConnectionTest {
     }
 
     @Test
+    void anAdministratorsKeyProvesItsHostAndDoesNotMakeItANode() throws Exception {
+        Connection accepted = dialAsAdministrator(serve(true));
+
+        assertThat(accepted.isFromThisHost()).isTrue();
+        assertThat(accepted.credential()).isEqualTo(Connection.Credential.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty", "of another certificate", "of another cluster"})
+    void anAdministratorConnectsWithoutAKeyThatIsUnusable(String key) throws Exception {
+        ClusterFolder folder = serve(true);
+        ClusterFolder other = create("other", true);
+        NodeConfig a1 = folder.config().node("a1");
+        Files.writeString(folder.privateKey(a1), key.equals("empty") ? "" : Files.readString(other.privateKey(a1)));
+        if (key.equals("of another cluster")) {
+            Files.copy(other.certificate(a1), folder.certificate(a1), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertThat(dialAsAdministrator(folder).isFromThisHost()).isFalse();
+    }
+
+    private Connection dialAsAdministrator(ClusterFolder folder) throws InterruptedException {
+        Dialer.ofAdministrator(folder, "a").dial(folder.config().node("a1"), clientLoop, client::open).join();
+        return server.opened.take();
+    }
+
+    @Test
     void namesANodeThatIsDown() {
         assertThatThrownBy(() -> dial(create("down", false))).hasMessageContaining("can't reach a1 at 127.0.0.1:");
     }

@@ -113,8 +113,7 @@ final class Session implements Connection.Listener {
         boolean isNode = switch (connection.credential()) {
             case NONE -> false;
             case REPLACED -> access.isNodesSecret(hello.apiToken());
-            // An administrator shows a key only to prove its host, and is judged by its token.
-            case PRESENT -> !access.isAdminToken(hello.apiToken());
+            case PRESENT -> true;
         };
         Permissions permissions = new Permissions(
                 isNode ? () -> Access.ADMIN : access.grantOf(hello.apiToken()), connection.isFromThisHost());

@@ -52,6 +52,10 @@ public final class Propagation implements Section {
     private final Map<Integer, Long> takenByOrigin = new ConcurrentSkipListMap<>();
     private final Set<Heard> heard =
             new ConcurrentSkipListSet<>(Comparator.comparingInt(Heard::origin).thenComparingLong(Heard::recovery));
+
+    /** It spares a false flag and decides nothing in the ledger, so no snapshot holds it. */
+    private final Set<String> endedByRecovery = new ConcurrentSkipListSet<>();
+
     private volatile long accepted;
     private volatile int undeliveredInputs;
     private @Nullable Carried taking;
@@ -208,7 +212,19 @@ public final class Propagation implements Section {
         return has(batch.origin(), batch.after()) && !has(batch.origin(), batch.number());
     }
 
+    /** Whether another shard's recovery is known to have revoked the token of this name. */
+    public boolean wasEndedByRecovery(String token) {
+        return endedByRecovery.contains(token);
+    }
+
     public void take(Carried batch, Runnable apply) {
+        if (Recoveries.isFirstAfterOne(batch.number())) {
+            for (Input input : batch.inputs()) {
+                if (input instanceof RevokeToken revocation) {
+                    endedByRecovery.add(revocation.name());
+                }
+            }
+        }
         taking = batch;
         acceptedNs = batch.acceptedNs();
         apply.run();

@@ -101,6 +101,11 @@ public final class Recoveries implements Section {
         return batch > TimeUnit.NANOSECONDS.toMicros(Long.MAX_VALUE) ? batch / BATCHES_A_SECOND : 0;
     }
 
+    /** The first batch after a recovery has the revocations of the tokens that it ended. */
+    static boolean isFirstAfterOne(long batch) {
+        return batch > 0 && batch == before(batch) * BATCHES_A_SECOND;
+    }
+
     /** Whether inputs that were lost may still be missing. */
     public boolean isOpen() {
         return open;
