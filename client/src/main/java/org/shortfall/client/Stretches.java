@@ -2,13 +2,14 @@ package org.shortfall.client;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Amendment;
@@ -37,8 +38,8 @@ final class Stretches {
     /** Only for the loop. No queue is empty. */
     private final Map<Thread, Queue<Run>> waiting = new HashMap<>();
 
-    /** Only for the loop: the stretches whose amendments are on their way. */
-    private final Set<Stretch> amending = new LinkedHashSet<>();
+    /** Only for the loop: by caller and account, how many stretches have amendments on their way. No map is empty. */
+    private final Map<Thread, Map<String, Integer>> amending = new HashMap<>();
 
     Stretches(Window window, Inbox inbox, boolean hasSeveralShards) {
         this.hasSeveralShards = hasSeveralShards;
@@ -105,8 +106,8 @@ final class Stretches {
             }
             ShortfallException failure = before == null ? null : before.endOfList();
             if (failure == null) {
-                if (own != null && own.amends) {
-                    amending.add(own);
+                if (own != null) {
+                    own.start();
                 }
                 next.send.run();
             } else {
@@ -117,15 +118,24 @@ final class Stretches {
 
     private int endOf(List<Input> inputs, int from) {
         boolean isOrdered = FirmOrder.isOrdered(inputs.get(from));
-        boolean amends = false;
+        Set<String> amended = new HashSet<>();
         for (int to = from; to < inputs.size(); to++) {
             Input input = inputs.get(to);
-            if ((hasSeveralShards && FirmOrder.isOrdered(input) != isOrdered) || (amends && dependsOnOrder(input))) {
+            if ((hasSeveralShards && FirmOrder.isOrdered(input) != isOrdered) || mayDependOn(amended, input)) {
                 return to;
             }
-            amends |= input instanceof Amendment.OfFill;
+            if (input instanceof Amendment.OfFill amendment) {
+                amended.add(amendment.account());
+            }
         }
         return inputs.size();
+    }
+
+    /** Another account's input need not wait, and must not, as the amendment's shard may be down. */
+    private static boolean mayDependOn(Set<String> amended, Input input) {
+        return !amended.isEmpty()
+                && dependsOnOrder(input)
+                && (!(input instanceof Input.ForAccount own) || amended.contains(own.account()));
     }
 
     /** Trades, their amendments and cash give the same result in any order. */
@@ -137,8 +147,8 @@ final class Stretches {
         private final Thread caller = Thread.currentThread();
         private final int from;
         private final boolean isLast;
-        private final boolean amends;
-        private final boolean dependsOnOrder;
+        private final Set<String> amended;
+        private final List<Input> dependent;
         private final Handler<Ack> handler;
         private final AtomicInteger open;
 
@@ -147,19 +157,44 @@ final class Stretches {
 
         private volatile @Nullable ShortfallException failed;
 
+        /** Only for the loop. */
+        private boolean isStarted;
+
         Stretch(@Nullable Stretch before, List<Input> list, int from, int to, Handler<Ack> handler) {
             this.from = from;
             isLast = to == list.size();
-            amends = list.subList(from, to).stream().anyMatch(Amendment.OfFill.class::isInstance);
-            dependsOnOrder = list.subList(from, to).stream().anyMatch(Stretches::dependsOnOrder);
+            amended = list.subList(from, to).stream()
+                    .filter(Amendment.OfFill.class::isInstance)
+                    .map(input -> ((Amendment) input).account())
+                    .collect(Collectors.toSet());
+            dependent = list.subList(from, to).stream()
+                    .filter(Stretches::dependsOnOrder)
+                    .toList();
             this.handler = handler;
             open = new AtomicInteger(to - from);
             taken = before == null ? new AtomicInteger() : before.taken;
         }
 
         boolean awaitsAmendment() {
-            return dependsOnOrder
-                    && amending.stream().anyMatch(other -> !other.equals(this) && other.caller.equals(caller));
+            Map<String, Integer> counts = isStarted ? null : amending.get(caller);
+            return counts != null && dependent.stream().anyMatch(input -> mayDependOn(counts.keySet(), input));
+        }
+
+        void start() {
+            if (!isStarted) {
+                isStarted = true;
+                countAmendments(1);
+            }
+        }
+
+        private void countAmendments(int change) {
+            for (String account : amended) {
+                Map<String, Integer> counts = amending.computeIfAbsent(caller, _ -> new HashMap<>());
+                counts.merge(account, change, Integer::sum);
+                if (counts.remove(account, 0) && counts.isEmpty()) {
+                    amending.remove(caller);
+                }
+            }
         }
 
         /** Why the rest is not sent. Once part of the list is taken, an invalid input is only a refused row. */
@@ -185,9 +220,11 @@ final class Stretches {
         }
 
         private void countEnd() {
-            if (open.decrementAndGet() == 0 && (amends || !isLast)) {
+            if (open.decrementAndGet() == 0 && (!amended.isEmpty() || !isLast)) {
                 inbox.offer(() -> {
-                    amending.remove(this);
+                    if (isStarted) {
+                        countAmendments(-1);
+                    }
                     release(caller);
                 });
             }

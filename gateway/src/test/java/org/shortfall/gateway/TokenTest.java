@@ -1,7 +1,5 @@
 package org.shortfall.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
@@ -138,7 +138,8 @@ class TokenTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts(boolean restartsAgain) throws Exception {
+    void aShardThatAdmittedATokenWhileItsRevocationWasOutOfReachFlagsTheAccounts(boolean restartsAgain)
+            throws Exception {
         List<String> first = List.of("a1", "b1", "c1");
         List<String> second = List.of("a2", "b2", "c2");
         try (HttpCluster own = new HttpCluster(folder.resolve("in turns " + restartsAgain), 2, false);
@@ -240,7 +241,8 @@ class TokenTest {
         try (HttpCluster own = new HttpCluster(folder.resolve("replaced"), 1, true)) {
             Files.writeString(own.folder.adminTokenFile(), "0123456789abcdef".repeat(4));
 
-            try (ShortfallClient earlier = ShortfallClient.open(ClientOptions.of(own.folder, "a", own.folder.adminToken()))) {
+            try (ShortfallClient earlier =
+                    ShortfallClient.open(ClientOptions.of(own.folder, "a", own.folder.adminToken()))) {
                 assertThatThrownBy(new ApiTokens(earlier).list()::join).hasMessageContaining("unknown or revoked");
             }
         }

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Executions.DAY;
 import static org.shortfall.ledger.Inputs.account;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.OrderFill;
@@ -77,7 +77,9 @@ class OtherSourcesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An execution costs a read for each other source that has its ExecID", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "An execution costs a read for each other source that has its ExecID",
+            withExceptions = AssertionError.class)
     void anExecIdThatHundredsOfSourcesHaveCostsOnlyAFewProbes() {
         IntStream.range(0, 200).forEach(source -> rig.apply(trade(source, "T", source + 1)));
         long before = rig.store.probes();

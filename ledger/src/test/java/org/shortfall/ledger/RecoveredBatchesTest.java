@@ -1,15 +1,15 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.GapDismissal;
-import org.shortfall.model.RevokeToken;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
 import org.shortfall.protocol.Carried;
@@ -90,7 +90,9 @@ class RecoveredBatchesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A recovery ends only the tokens that its backup knows", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A recovery ends only the tokens that its backup knows",
+            withExceptions = AssertionError.class)
     void soIsOneThatWasIssuedAfterTheBackup() {
         IssueToken token = new IssueToken("late", IssueToken.hashOf("secret"), Set.of(Role.ADMIN), Scope.UNNAMED, 0);
         lost.decide(NOW, token);
@@ -107,14 +109,17 @@ class RecoveredBatchesTest {
     @Test
     void theOtherShardTellsWhatARecoveryEndedFromWhatAnOperatorRevoked() {
         List<String> names = List.of("honest", "stolen");
-        names.forEach(name -> recovered.decide(NOW, new IssueToken(name, IssueToken.hashOf(name), Set.of(Role.ADMIN), Scope.UNNAMED, 0)));
+        names.forEach(name -> recovered.decide(
+                NOW, new IssueToken(name, IssueToken.hashOf(name), Set.of(Role.ADMIN), Scope.UNNAMED, 0)));
         recovered.carry();
         recovered.decide(NOW + 10, new RevokeToken("stolen"));
 
         recovered.first.rig.apply(new Restoration(NOW + 60));
         recovered.carry();
 
-        assertThat(names).filteredOn(recovered.second.rig.ledger.propagation()::wasEndedByRecovery).containsExactly("honest");
+        assertThat(names)
+                .filteredOn(recovered.second.rig.ledger.propagation()::wasEndedByRecovery)
+                .containsExactly("honest");
     }
 
     private void assertTakenAfterRecovery() {

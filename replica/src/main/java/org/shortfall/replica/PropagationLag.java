@@ -42,7 +42,9 @@ public final class PropagationLag {
         Ledger ledger = progress.latest();
         return ledger == null
                 ? List.of()
-                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken).stream().filter(token -> !ledger.propagation().wasEndedByRecovery(token)).toList();
+                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken).stream()
+                        .filter(token -> !ledger.propagation().wasEndedByRecovery(token))
+                        .toList();
     }
 
     /** While it is set, every answer is stale. */

@@ -53,7 +53,10 @@ public final class UnconfirmedTokens {
 
     /** Any thread. */
     void note(String hash, Grant grant) {
-        if (isNoting && grant.knowledge() == Grant.Knowledge.CURRENT && !READ_ONLY.containsAll(grant.roles()) && namesByHash.putIfAbsent(hash, grant.holder().name()) == null) {
+        if (isNoting
+                && grant.knowledge() == Grant.Knowledge.CURRENT
+                && !READ_ONLY.containsAll(grant.roles())
+                && namesByHash.putIfAbsent(hash, grant.holder().name()) == null) {
             onNoted.run();
         }
     }

@@ -1,9 +1,5 @@
 package org.shortfall.transport;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.security.SignatureException;
-import java.security.Signature;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -20,6 +16,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -38,6 +36,8 @@ import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One end's TLS, which trusts only the cluster's own authority. In a cluster without TLS it does nothing. */
 public final class Tls {

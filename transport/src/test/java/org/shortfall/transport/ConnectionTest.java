@@ -218,7 +218,9 @@ class ConnectionTest {
     }
 
     private Connection dialAsAdministrator(ClusterFolder folder) throws InterruptedException {
-        Dialer.ofAdministrator(folder, "a").dial(folder.config().node("a1"), clientLoop, client::open).join();
+        Dialer.ofAdministrator(folder, "a")
+                .dial(folder.config().node("a1"), clientLoop, client::open)
+                .join();
         return server.opened.take();
     }
 

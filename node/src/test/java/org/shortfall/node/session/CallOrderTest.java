@@ -25,6 +25,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.StreamCursor;
 import org.shortfall.client.StreamEvent;
+import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Fill;
@@ -32,6 +33,7 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.LoadNotice;
+import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
@@ -234,6 +236,32 @@ class CallOrderTest extends WithCluster {
                 .filter(at -> saved.get(at) instanceof LoadNotice)
                 .mapToObj(at -> at + (((LoadNotice) saved.get(at)).ended() ? " ended" : " begun"))
                 .toList();
+    }
+
+    @Test
+    void aBustHoldsBackOnlyItsOwnAccountsInputs() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FakeNode stalled = cluster.node("a2");
+        Input bust = new FillBust("venue", 2, fill(1, second, 1));
+        for (boolean isOneList : List.of(true, false)) {
+            BigDecimal cash = isOneList ? BigDecimal.ONE : BigDecimal.TEN;
+            Input ofOther = Account.complete(first, Method.RULES, cash);
+            Input ofSame = Account.complete(second, Method.RULES, cash);
+            stalled.holding = true;
+            CompletableFuture<?> all = isOneList
+                    ? client.submitAll(List.of(bust, ofOther, ofSame))
+                    : CompletableFuture.allOf(client.submit(bust), client.submit(ofOther), client.submit(ofSame));
+            Runnable acknowledgement = stalled.heldReplies.take();
+
+            await(() -> cluster.shard(1).saved().contains(ofOther));
+            assertThat(cluster.shard(2).saved()).doesNotContain(ofSame);
+
+            stalled.holding = false;
+            acknowledgement.run();
+            all.join();
+            stalled.heldReplies.clear();
+            assertThat(cluster.shard(2).saved()).contains(ofSame);
+        }
     }
 
     @Test
