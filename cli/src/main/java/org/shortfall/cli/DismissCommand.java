@@ -43,6 +43,9 @@ final class DismissCommand extends Subcommand {
     @Option(names = "--gap", paramLabel = "NAME", description = "Instead, a drop copy's gap, or 'recovery'.")
     private @Nullable String gap;
 
+    @Option(names = "--except", paramLabel = "INSTRUMENT", split = ",", description = "Ends a recovery though shards differ in these, and flags their holders.")
+    private List<String> except = new ArrayList<>();
+
     @Mixin
     private Signature signature;
 
@@ -61,6 +64,8 @@ final class DismissCommand extends Subcommand {
         String instrument = terms != null ? terms : scenarios;
         if ((instrument != null || gap != null) && !account.isEmpty()) {
             throw new InvalidInputException("terms, scenarios and gaps belong to no account");
+        } else if (gap == null && !except.isEmpty()) {
+            throw new InvalidInputException("--except needs --gap recovery");
         }
         try (ShortfallClient cluster = client.connect()) {
             if (instrument != null) {
@@ -75,7 +80,7 @@ final class DismissCommand extends Subcommand {
             if (gap != null) {
                 dismiss(
                         cluster,
-                        new GapDismissal(gap, signature.operator(), signature.reason()),
+                        new GapDismissal(gap, signature.operator(), signature.reason(), except),
                         "gap " + gap,
                         " is open");
                 return;

@@ -1,5 +1,11 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Reason;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Alias;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.model.Decimals.ONE;
@@ -115,6 +121,62 @@ class TwinAccountsTest {
         assertThat(objection(shards)).isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("losses")
+    void anExceptionCoversOnlyItsInstrumentAndTheOptionsOnIt(List<Input> inputs) {
+        ShardPair shards = new ShardPair();
+        shards.decide(10, Inputs.stock("OTHER", 10));
+        shards.carry();
+        shards.decide(20, inputs.toArray(Input[]::new));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards, "OTHER", "UNDEFINED")).isPresent();
+        assertThat(objection(shards, "X").isEmpty()).isEqualTo(FirmOrder.instrumentOf(inputs.getFirst()).isPresent());
+    }
+
+    @Test
+    void anExceptionThatOneShardCannotFlagDoesNotCount() {
+        ShardPair shards = new ShardPair();
+        shards.decide(20, new Alias("X", "ISIN"), Rows.terms("X long_rate=0.9 stated_at=10"));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards, "ISIN")).isPresent();
+    }
+
+    @Test
+    void aDifferenceThatNoResendEndsIsExceptedAndFlagsItsHoldersUntilConfirmed() {
+        ShardPair shards = new ShardPair();
+        List<byte[]> backup = shards.first.rig.snapshot().chunks;
+        Input announced = ContractDesk.split(1, 2, 1, 500, 20);
+        Input renumbered = ContractDesk.split(2, 2, 1, 500, 300);
+        shards.decide(20, announced);
+        shards.carry();
+        shards.first.rig = Rig.restored(backup, 2, 99);
+        shards.first.rig.apply(new Restoration(RECOVERED_S));
+        sendAgain(shards, Stream.of(renumbered, announced, renumbered));
+        assertThat(objection(shards).orElseThrow()).contains("the coming split actions 1 of X", "--except");
+
+        assertThat(objection(shards, "X")).isEmpty();
+        shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("X")));
+        shards.carry();
+        assertThat(stateOf(shards.first).isRecovering()).isFalse();
+        assertFlagsAfterRestart(shards, List.of(Reason.Cause.DISPUTED_ACTION));
+
+        shards.decide(320, new PriceConfirmation("X", "kim", "put right", 320 * SECOND));
+        shards.carry();
+        assertFlagsAfterRestart(shards, List.of());
+    }
+
+    private static void assertFlagsAfterRestart(ShardPair shards, List<Reason.Cause> flags) {
+        for (Desk shard : List.of(shards.first, shards.second)) {
+            ContractDesk.restart(shard);
+            assertThat(ContractDesk.doubts(shard, "A")).isEqualTo(flags);
+            assertThat(ContractDesk.doubts(shard, "O")).isEqualTo(flags);
+        }
+    }
+
     private static Input input(Random random, int number, long timeS) {
         int percent = random.nextInt(30, 99);
         return switch (random.nextInt(9)) {
@@ -157,11 +219,11 @@ class TwinAccountsTest {
         }
     }
 
-    private static Optional<String> objection(ShardPair shards) {
-        return stateOf(shards.first).objectionWith(stateOf(shards.second));
+    private static Optional<String> objection(ShardPair shards, String... excepted) {
+        return stateOf(shards.first, excepted).objectionWith(stateOf(shards.second, excepted));
     }
 
-    private static FirmState stateOf(Desk shard) {
-        return shard.rig.<FirmValues>await(shard.rig.ledger::firmValues).fingerprints();
+    private static FirmState stateOf(Desk shard, String... excepted) {
+        return shard.rig.<FirmValues>await(done -> shard.rig.ledger.firmValues(List.of(excepted), done)).fingerprints();
     }
 }

@@ -23,7 +23,7 @@ public record FirmState(int shard, boolean isRecovering, Map<String, Long> instr
         }
         int named = Math.min(MOST_NAMED, differences.size());
         return Optional.of(
-                "shards %d and %d still differ in %s%s. Send the latest of each again, with a new stated_at if it is superseded"
+                "shards %d and %d still differ in %s%s. Send the latest of each again, with a new stated_at if it is superseded. If that can't mend an instrument, name it or its underlying in --except, which flags its holders"
                         .formatted(
                                 shard,
                                 other.shard,

@@ -24,12 +24,15 @@ public final class FirmValues {
     private static final Set<TermColumn> COMPARED = TermColumn.where(
             TermColumn.ofInstruments(), column -> column != TermColumn.PRICE && column != TermColumn.GOOD_UNTIL);
 
+    private final Set<Integer> excepted;
     private final int shard;
     private final boolean isRecovering;
     private final Map<String, Supplier<Object>> instruments = new HashMap<>();
     private final Map<String, Object> others = new HashMap<>();
 
-    public FirmValues(Sections state) {
+    /** An excepted instrument and its options agree only if the other shard knows them as excepted too, and so will flag them */
+    public FirmValues(Sections state, List<String> excepted) {
+        this.excepted = excepted.stream().map(state.names.instruments()::id).filter(state.instruments::isListed).collect(Collectors.toSet());
         shard = state.progress.tag().shard();
         isRecovering = state.recoveries.isOpen();
         state.instruments.forEachListed(id -> {
@@ -39,9 +42,9 @@ public final class FirmValues {
             }
         });
         state.calendar
-                .toCome()
+                .toCome().stream().filter(split -> !this.excepted.contains(state.names.instruments().id(split.instrument())))
                 .forEach(split -> others.put(
-                        "the coming split %s %d".formatted(split.source(), split.sequence()),
+                        "the coming split %s %d of %s".formatted(split.source(), split.sequence(), split.instrument()),
                         List.of(split.effectiveNs(), split.newShares(), split.oldShares())));
         state.instruments
                 .schedules
@@ -58,7 +61,10 @@ public final class FirmValues {
     }
 
     private void addInstrument(Sections state, int id, String name) {
-        if (state.adjustments.isSettled(id)) {
+        if (excepted.contains(id) || (state.instruments.isOption(id) && excepted.contains(state.instruments.get(id).terms().underlying()))) {
+            instruments.put(name, () -> "excepted");
+            return;
+        } else if (state.adjustments.isSettled(id)) {
             instruments.put(name, () -> "settled");
             return;
         }

@@ -192,7 +192,10 @@ public record Gaps(Sections state) {
         if ((stamp != Records.UNSTAMPED && state.stamps.hasOpenedSinceStamp(gap, stamp))
                 || state.stamps.hasOpenedBetween(gap, state.propagation.acceptedNsOr(nowNs), nowNs)) {
             return Verdict.refused("the gap opened after this dismissal was given");
-        } else if (state.recoveries.dismiss(gap)) {
+        }
+        // Nothing says which shard is right, so one that was not recovered flags them too.
+        GapDismissal.exceptedBy(dismissal).forEach(state.disputes::mayDifferBetweenShards);
+        if (state.recoveries.dismiss(gap)) {
             state.stamps.gapClosed(gap);
             return Verdict.SAVED;
         }

@@ -285,7 +285,19 @@ public final class Disputes implements Section {
 
     /** The deciding shard has booked an action of the instrument that this one lacks. */
     public void lostAction(int id, Phrase which) {
-        awaited.computeIfAbsent(id, _ -> new TreeSet<>()).add(UNTIL_FOUND);
+        raiseUntil(UNTIL_FOUND, id, which);
+    }
+
+    /** A recovery has ended without comparing this instrument, which this shard may not know. */
+    public void mayDifferBetweenShards(String instrument) {
+        int id = state.names.instruments().id(instrument);
+        if (state.instruments.isListed(id)) {
+            raiseUntil(UNTIL_CONFIRMED, id, Phrase.of(Wording.EXCEPTED_FROM_RECOVERY));
+        }
+    }
+
+    private void raiseUntil(long key, int id, Phrase which) {
+        awaited.computeIfAbsent(id, _ -> new TreeSet<>()).add(key);
         state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.DISPUTED_ACTION, which);
         tieOptions(id);
     }
