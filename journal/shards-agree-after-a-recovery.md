@@ -11,7 +11,7 @@ Only values that a resend or a restatement can put right are compared, or a reco
 Prices are not compared, since each shard takes ticks by itself, and that includes prices set by hand. Nor are aliases, or an instrument that only one shard has under that symbol.
 A value that every shard has lost can't be noticed.
 
-No resend ends some differences. If shard 1 loses a coming split and gets it again under a new number, it refuses the first number, which the others have.
+No resend ends some differences. If shard 1 loses a coming split and gets it again with a new number and another time of day, it refuses the first copy, which the others have.
 So the dismissal can except instruments. Each shard leaves those and their options out of the comparison, and flags their holders until they are confirmed.
 A switch that only skips the comparison was not built, as it would leave wrong figures with no flag. Schedules and SPAN files need no exception, since a later one replaces them whole.
 

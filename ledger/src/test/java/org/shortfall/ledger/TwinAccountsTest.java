@@ -150,13 +150,14 @@ class TwinAccountsTest {
         ShardPair shards = new ShardPair();
         List<byte[]> backup = shards.first.rig.snapshot().chunks;
         Input announced = ContractDesk.split(1, 2, 1, 500, 20);
-        Input renumbered = ContractDesk.split(2, 2, 1, 500, 300);
+        Input retyped = ContractDesk.split(2, 2, 1, 5000, 300);
         shards.decide(20, announced);
         shards.carry();
         shards.first.rig = Rig.restored(backup, 2, 99);
         shards.first.rig.apply(new Restoration(RECOVERED_S));
-        sendAgain(shards, Stream.of(renumbered, announced, renumbered));
-        assertThat(objection(shards).orElseThrow()).contains("the coming split actions 1 of X", "--except");
+        sendAgain(shards, Stream.of(retyped, announced, retyped));
+        shards.decide(305, new PriceConfirmation("X", "kim", "one split", 305 * SECOND)); shards.carry();
+        assertThat(objection(shards).orElseThrow()).contains("the coming splits of X", "--except");
 
         assertThat(objection(shards, "X")).isEmpty();
         shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("X")));

@@ -43,9 +43,9 @@ public final class FirmValues {
         });
         state.calendar
                 .toCome().stream().filter(split -> !this.excepted.contains(state.names.instruments().id(split.instrument())))
-                .forEach(split -> others.put(
-                        "the coming split %s %d of %s".formatted(split.source(), split.sequence(), split.instrument()),
-                        List.of(split.effectiveNs(), split.newShares(), split.oldShares())));
+                .forEach(split -> others.merge(
+                        "the coming splits of " + split.instrument(),
+                        List.of(split.effectiveNs(), (double) split.newShares() / split.oldShares()), List::of));
         state.instruments
                 .schedules
                 .inForce()

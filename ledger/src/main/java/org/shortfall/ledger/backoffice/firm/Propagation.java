@@ -138,6 +138,13 @@ public final class Propagation implements Section {
         return taking == null || taking.version().has(change);
     }
 
+    /** Whether the present input was decided by a shard that may have lost an earlier copy of it. */
+    public boolean isFromRecoveredShard() {
+        return taking != null
+                && Recoveries.before(taking.number()) != 0
+                && wasDecidedWith(RuleChange.RENUMBERED_ACTIONS_APPLY_ONCE);
+    }
+
     /** When another shard accepted the present input, or else the given time. */
     public long acceptedNsOr(long ownNs) {
         return taking == null ? ownNs : taking.acceptedNs();

@@ -134,7 +134,7 @@ public final class DividendPayer {
                         }
                     });
         }
-        if (dividends.isKeptCopy(new Entry(id, dividend))) {
+        if (dividends.isKeptCopy(new Entry(id, dividend)) || isRenumbered(dividend, id)) {
             return Verdict.DUPLICATE;
         }
         String tooLate = ofLateness(dividend, id);
@@ -158,6 +158,11 @@ public final class DividendPayer {
         dividends.add(new Entry(id, dividend));
         payDue(state.calendar.bodyNs(), marks);
         return Verdict.SAVED;
+    }
+
+    /** A shard that is being recovered itself may only lack the take-back of its own copy. */
+    private boolean isRenumbered(Dividend dividend, int id) {
+        return state.propagation.isFromRecoveredShard() && !state.recoveries.isOpen() && dividends.twinOf(id, dividend) != null;
     }
 
     /** Adds the type and the pay time that only a copy states, and says whether either was news. */

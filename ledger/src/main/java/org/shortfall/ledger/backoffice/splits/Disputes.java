@@ -87,6 +87,9 @@ public final class Disputes implements Section {
         } else if (verdict.outcome() == Outcome.SAVED) {
             booked(id, input);
             if (input instanceof Split split) {
+                if (state.propagation.isTaking() && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
+                    bookedAsDated(id, split);
+                }
                 if (state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
                     // It may have been refused before for having no time.
                     booked(id, split.timed(split.effectiveNs(), split.effectiveNs()));
@@ -96,6 +99,8 @@ public final class Disputes implements Section {
             } else if (input instanceof Dividend dividend) {
                 state.arrivals.booked(id, dividend.instrument(), dividend.exTimeNs());
             }
+        } else if (isBookedAgain(verdict)) {
+            bookedAsDated(id, input);
         } else if (verdict.outcome() == Outcome.CONFLICT) {
             int other = state.names.instruments().survivor(ofEarlierCopy(input, id));
             raise(id, input, other != Names.UNKNOWN);
@@ -159,8 +164,26 @@ public final class Disputes implements Section {
             if (name != null
                     && !state.instruments.isListed(state.names.instruments().id(name))) {
                 nameless.add(name, input, nowNs);
+                disputeElsewhere(name, input);
             }
         }
+    }
+
+    /** A shard that is being recovered may have lost the name, while the others know it and answer as fresh. */
+    private void disputeElsewhere(String name, Input action) {
+        boolean changesHoldings = switch (action) {
+            case SymbolChange it -> it.type() == SymbolChange.Type.MERGER;
+            case OptionAdjustment it -> it.effectiveNs() != OptionAdjustment.UNSTATED;
+            default -> true;
+        };
+        if (changesHoldings && state.recoveries.isOpen() && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
+            toCarry.add(describe(name, action, false));
+        }
+    }
+
+    /** The deciding shard has now booked an action that it had lost and disputed, and that this shard had all along. */
+    private boolean isBookedAgain(Verdict verdict) {
+        return verdict.outcome() == Outcome.DUPLICATE && state.propagation.isFromRecoveredShard();
     }
 
     /** The instrument whose holders the input would change. It is unknown unless the input is an action that can apply to it. */
@@ -288,11 +311,11 @@ public final class Disputes implements Section {
         raiseUntil(UNTIL_FOUND, id, which);
     }
 
-    /** A recovery has ended without comparing this instrument, which this shard may not know. */
-    public void mayDifferBetweenShards(String instrument) {
+    /** No action that is booked later ends this doubt. The instrument need not be known here. */
+    public void mayDifferBetweenShards(String instrument, Wording why) {
         int id = state.names.instruments().id(instrument);
         if (state.instruments.isListed(id)) {
-            raiseUntil(UNTIL_CONFIRMED, id, Phrase.of(Wording.EXCEPTED_FROM_RECOVERY));
+            raiseUntil(UNTIL_CONFIRMED, id, Phrase.of(why));
         }
     }
 
@@ -314,6 +337,11 @@ public final class Disputes implements Section {
     /** This action of the instrument is booked, or is about to be. */
     public void booked(int id, Input action) {
         awaitNoMore(id, () -> keyOfBooking(describe(id, action, false)));
+    }
+
+    /** A split whose time has passed is carried as immediate, while its dispute has that time. */
+    private void bookedAsDated(int id, Input carried) {
+        booked(id, carried instanceof Split split ? split.timed(split.effectiveNs(), 0) : carried);
     }
 
     private void awaitNoMore(int id, LongSupplier key) {
@@ -340,10 +368,14 @@ public final class Disputes implements Section {
         return taken;
     }
 
-    /** The figures are stored, so their form must never change. */
     private DisputedAction describe(int id, Input action, boolean isCorrection) {
+        return describe(state.names.instruments().name(id), action, isCorrection);
+    }
+
+    /** The figures are stored, so their form must never change. */
+    private static DisputedAction describe(String name, Input action, boolean isCorrection) {
         BiFunction<Sort, String, DisputedAction> of =
-                (sort, figures) -> new DisputedAction(state.names.instruments().name(id), sort, figures, isCorrection);
+                (sort, figures) -> new DisputedAction(name, sort, figures, isCorrection);
         return switch (action) {
             case Split it ->
                 of.apply(
