@@ -77,17 +77,11 @@ class RecoveredNamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The word that the split has taken effect reaches a second stock under the new symbol",
-            withExceptions = AssertionError.class)
     void soDoesOneWhoseSplitWasAnnouncedAhead() {
         renameSplitAndRecover(40);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A resent definition is carried under the stock's present symbol",
-            withExceptions = AssertionError.class)
     void aNewListingThatWasRenamedAndThenSplitComesBack() {
         loseAndSendAgain(rename("N", "Y", 30), split(60));
 
@@ -102,6 +96,20 @@ class RecoveredNamesTest {
         loseAndSendAgain(merger("N", "X", 30));
 
         assertAlike("X");
+    }
+
+    @Test
+    void oneThatSplitAndWasThenRenamedComesBackFromItsLatestRow() {
+        List<Input> actions = List.of(split(60).of("N"), rename("N", "Y", 55));
+        shards.decide(10, Rows.terms("N kind=stock price=100 stated_at=10"));
+        first.fill("A", "N", 10, "100", 20);
+        lose(actions);
+
+        send(Rows.terms("Y kind=stock price=50 stated_at=65"));
+        second.fill("A", "N", 10, "100", 20);
+        actions.forEach(this::send);
+
+        assertAlike("Y");
     }
 
     private void renameSplitAndRecover(long sentS) {

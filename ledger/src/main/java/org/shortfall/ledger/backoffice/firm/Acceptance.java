@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.model.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,9 +96,24 @@ public final class Acceptance {
             List<Conversion> all =
                     state.adjustments.of(state.names.instruments().id(name)).conversions();
             for (Conversion each : all.subList(Math.max(0, all.size() - MOST_INCLUDED), all.size())) {
-                included.add(new IncludedAction(inputs.size(), each.effectiveNs(), each.before(), each.stated()));
+                included.add(new IncludedAction(inputs.size(), each.effectiveNs(), termsBefore(each, carried, name), each.stated()));
             }
         }
+    }
+
+    /** A shard that has lost the stock defines it by these. Its lost trades and change of symbol need the name that an old row has. */
+    private Instrument termsBefore(Conversion split, Input carried, String name) {
+        InstrumentNames names = state.names.instruments();
+        boolean isOldRow = carried instanceof Stated<?> row
+                && row.statedAtNs() != Stated.WHEN_SENT
+                && row.statedAtNs() < split.effectiveNs()
+                && !names.symbol(name).equals(name)
+                && names.idAt(name, split.effectiveNs() - 1) == names.id(name);
+        return isOldRow && keepsName(split.before()) ? split.before().named(name) : split.before();
+    }
+
+    private boolean keepsName(Instrument terms) {
+        return terms.kind() == Kind.STOCK && state.versions.has(RuleChange.SPLIT_STOCKS_KEEP_THE_NAME_SENT);
     }
 
     /** A shard that has lost both must pay the split's fractions at the override, as this one did. */
@@ -163,8 +180,15 @@ public final class Acceptance {
                         && state.adjustments
                                 .inPresentShares(id, named, state.versions.active())
                                 .equals(present)
-                ? present.named(stated.instrument()).statedAt(stated.statedAtNs())
+                ? present.named(nameToCarry(sent, stated)).statedAt(stated.statedAtNs())
                 : sent;
+    }
+
+    /** A recovered shard may lack the change of symbol since the row's time, and would take the present one for another stock's. */
+    private String nameToCarry(Input sent, Instrument stated) {
+        return keepsName(stated)
+                ? FirmOrder.instrumentOf(sent).orElseThrow()
+                : stated.instrument();
     }
 
     private long startNs(Scenarios sent) {
