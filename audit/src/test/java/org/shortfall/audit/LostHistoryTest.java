@@ -1,5 +1,6 @@
 package org.shortfall.audit;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Inputs.account;
@@ -165,6 +166,21 @@ class LostHistoryTest {
 
         requireEquity(2, "2");
         assertThat(failures).isNotEmpty().allMatch(failure -> failure.toString().contains("mount it"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing tells a folder that has never opened its archive from one whose archive is new",
+            withExceptions = AssertionError.class)
+    void norIfItWasNotMountedAtTheFoldersFirstStart(@TempDir Path mountPoint) {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(mountPoint)))) {
+            List<StorageException> failures = new ArrayList<>();
+            files.openArchive(failures::add);
+            files.commit(OPENING);
+            files.snapshot();
+
+            assertThat(failures).isNotEmpty();
+        }
     }
 
     private void rebuild(boolean inRecovery) {
