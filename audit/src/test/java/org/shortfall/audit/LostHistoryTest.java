@@ -1,6 +1,5 @@
 package org.shortfall.audit;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Inputs.account;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
@@ -173,7 +173,8 @@ class LostHistoryTest {
             value = "Nothing tells a folder that has never opened its archive from one whose archive is new",
             withExceptions = AssertionError.class)
     void norIfItWasNotMountedAtTheFoldersFirstStart(@TempDir Path mountPoint) {
-        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(mountPoint)))) {
+        try (NodeFiles files = new NodeFiles(
+                data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(mountPoint)))) {
             List<StorageException> failures = new ArrayList<>();
             files.openArchive(failures::add);
             files.commit(OPENING);

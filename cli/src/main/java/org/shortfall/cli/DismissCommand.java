@@ -43,7 +43,11 @@ final class DismissCommand extends Subcommand {
     @Option(names = "--gap", paramLabel = "NAME", description = "Instead, a drop copy's gap, or 'recovery'.")
     private @Nullable String gap;
 
-    @Option(names = "--except", paramLabel = "INSTRUMENT", split = ",", description = "Ends a recovery though shards differ in these, and flags their holders.")
+    @Option(
+            names = "--except",
+            paramLabel = "INSTRUMENT",
+            split = ",",
+            description = "Ends a recovery though shards differ in these, and flags their holders.")
     private List<String> except = new ArrayList<>();
 
     @Mixin

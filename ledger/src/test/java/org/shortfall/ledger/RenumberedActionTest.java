@@ -39,7 +39,8 @@ class RenumberedActionTest {
 
     @Test
     void aWithdrawalEndsItInBothShards() {
-        ShardPair shards = resend(Version.CURRENT, split(1, 2, 1, 500, 20), split(2, 2, 1, 500, 300), split(3, 1, 2, 500, 300));
+        ShardPair shards =
+                resend(Version.CURRENT, split(1, 2, 1, 500, 20), split(2, 2, 1, 500, 300), split(3, 1, 2, 500, 300));
 
         assertThat(shards.first.quantity("A", "X")).isEqualTo(3000);
         assertThat(shards.second.quantity("A", "X")).isEqualTo(3000);

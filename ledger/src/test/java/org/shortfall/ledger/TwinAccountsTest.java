@@ -1,11 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Reason;
-import org.shortfall.model.PriceConfirmation;
-import org.shortfall.model.GapDismissal;
-import org.shortfall.model.FirmOrder;
-import org.shortfall.model.Alias;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.model.Decimals.ONE;
@@ -18,16 +12,22 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.Alias;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.HouseRates;
 import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Schedule;
 import org.shortfall.model.Split;
@@ -132,7 +132,8 @@ class TwinAccountsTest {
         shards.second.rig.apply(new Restoration(RECOVERED_S));
 
         assertThat(objection(shards, "OTHER", "UNDEFINED")).isPresent();
-        assertThat(objection(shards, "X").isEmpty()).isEqualTo(FirmOrder.instrumentOf(inputs.getFirst()).isPresent());
+        assertThat(objection(shards, "X").isEmpty())
+                .isEqualTo(FirmOrder.instrumentOf(inputs.getFirst()).isPresent());
     }
 
     @Test
@@ -156,7 +157,8 @@ class TwinAccountsTest {
         shards.first.rig = Rig.restored(backup, 2, 99);
         shards.first.rig.apply(new Restoration(RECOVERED_S));
         sendAgain(shards, Stream.of(retyped, announced, retyped));
-        shards.decide(305, new PriceConfirmation("X", "kim", "one split", 305 * SECOND)); shards.carry();
+        shards.decide(305, new PriceConfirmation("X", "kim", "one split", 305 * SECOND));
+        shards.carry();
         assertThat(objection(shards).orElseThrow()).contains("the coming splits of X", "--except");
 
         assertThat(objection(shards, "X")).isEmpty();
@@ -225,6 +227,8 @@ class TwinAccountsTest {
     }
 
     private static FirmState stateOf(Desk shard, String... excepted) {
-        return shard.rig.<FirmValues>await(done -> shard.rig.ledger.firmValues(List.of(excepted), done)).fingerprints();
+        return shard.rig
+                .<FirmValues>await(done -> shard.rig.ledger.firmValues(List.of(excepted), done))
+                .fingerprints();
     }
 }

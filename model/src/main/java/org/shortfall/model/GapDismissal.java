@@ -1,14 +1,19 @@
 package org.shortfall.model;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Ends a {@link SourceGap} for all of its accounts.
  *
  * @param except for a recovery, the instruments in which the shards may still differ, as they may in their options. Each flags its holders until it is confirmed
  */
-public record GapDismissal(String gap, String operator, String reason, @Added(since = Version.V7) @Nullable List<String> except) implements Input.ForEveryShard {
+public record GapDismissal(
+        String gap,
+        String operator,
+        String reason,
+        @Added(since = Version.V7) @Nullable List<String> except) implements Input.ForEveryShard {
     /** The gap that a recovery leaves. */
     public static final String RECOVERY = "recovery";
 
@@ -34,7 +39,9 @@ public record GapDismissal(String gap, String operator, String reason, @Added(si
 
     /** It is empty for any other kind of input. */
     public static Stream<String> exceptedBy(Input input) {
-        return input instanceof GapDismissal dismissal && dismissal.except != null ? dismissal.except.stream() : Stream.empty();
+        return input instanceof GapDismissal dismissal && dismissal.except != null
+                ? dismissal.except.stream()
+                : Stream.empty();
     }
 
     public static boolean endsRecovery(Input input) {

@@ -183,8 +183,10 @@ public enum Wording {
     OVERRIDDEN_BEFORE_UPGRADE(
             "its override of %s may already allow for a dividend from before the upgrade: state it again, as of a later time"),
     LOST_ACTION("this shard lost its split or adjustment of %s in a recovery: load the actions again"),
-    EXCEPTED_FROM_RECOVERY("a recovery ended while shards differed in it or its options: put its terms, actions and holders right, then confirm it"),
-    SPLIT_AGAIN_AFTER_RECOVERY("this shard has two like splits, and shard 1 may have lost the first: once both have taken effect, put its terms and holders right, then confirm it"),
+    EXCEPTED_FROM_RECOVERY(
+            "a recovery ended while shards differed in it or its options: put its terms, actions and holders right, then confirm it"),
+    SPLIT_AGAIN_AFTER_RECOVERY(
+            "this shard has two like splits, and shard 1 may have lost the first: once both have taken effect, put its terms and holders right, then confirm it"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),
     BEFORE_SPLIT_AND_STATEMENT(

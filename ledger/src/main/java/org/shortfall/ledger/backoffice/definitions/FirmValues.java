@@ -32,7 +32,10 @@ public final class FirmValues {
 
     /** An excepted instrument and its options agree only if the other shard knows them as excepted too, and so will flag them */
     public FirmValues(Sections state, List<String> excepted) {
-        this.excepted = excepted.stream().map(state.names.instruments()::id).filter(state.instruments::isListed).collect(Collectors.toSet());
+        this.excepted = excepted.stream()
+                .map(state.names.instruments()::id)
+                .filter(state.instruments::isListed)
+                .collect(Collectors.toSet());
         shard = state.progress.tag().shard();
         isRecovering = state.recoveries.isOpen();
         state.instruments.forEachListed(id -> {
@@ -41,11 +44,13 @@ public final class FirmValues {
                 addInstrument(state, id, state.names.instruments().name(id));
             }
         });
-        state.calendar
-                .toCome().stream().filter(split -> !this.excepted.contains(state.names.instruments().id(split.instrument())))
+        state.calendar.toCome().stream()
+                .filter(split ->
+                        !this.excepted.contains(state.names.instruments().id(split.instrument())))
                 .forEach(split -> others.merge(
                         "the coming splits of " + split.instrument(),
-                        List.of(split.effectiveNs(), (double) split.newShares() / split.oldShares()), List::of));
+                        List.of(split.effectiveNs(), (double) split.newShares() / split.oldShares()),
+                        List::of));
         state.instruments
                 .schedules
                 .inForce()
@@ -61,7 +66,9 @@ public final class FirmValues {
     }
 
     private void addInstrument(Sections state, int id, String name) {
-        if (excepted.contains(id) || (state.instruments.isOption(id) && excepted.contains(state.instruments.get(id).terms().underlying()))) {
+        if (excepted.contains(id)
+                || (state.instruments.isOption(id)
+                        && excepted.contains(state.instruments.get(id).terms().underlying()))) {
             instruments.put(name, () -> "excepted");
             return;
         } else if (state.adjustments.isSettled(id)) {

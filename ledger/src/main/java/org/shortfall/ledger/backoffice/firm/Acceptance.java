@@ -1,13 +1,12 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import org.shortfall.ledger.names.InstrumentNames;
-import org.shortfall.model.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Dividend;
@@ -16,6 +15,7 @@ import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
@@ -96,7 +96,8 @@ public final class Acceptance {
             List<Conversion> all =
                     state.adjustments.of(state.names.instruments().id(name)).conversions();
             for (Conversion each : all.subList(Math.max(0, all.size() - MOST_INCLUDED), all.size())) {
-                included.add(new IncludedAction(inputs.size(), each.effectiveNs(), termsBefore(each, carried, name), each.stated()));
+                included.add(new IncludedAction(
+                        inputs.size(), each.effectiveNs(), termsBefore(each, carried, name), each.stated()));
             }
         }
     }
@@ -186,9 +187,7 @@ public final class Acceptance {
 
     /** A recovered shard may lack the change of symbol since the row's time, and would take the present one for another stock's. */
     private String nameToCarry(Input sent, Instrument stated) {
-        return keepsName(stated)
-                ? FirmOrder.instrumentOf(sent).orElseThrow()
-                : stated.instrument();
+        return keepsName(stated) ? FirmOrder.instrumentOf(sent).orElseThrow() : stated.instrument();
     }
 
     private long startNs(Scenarios sent) {

@@ -194,7 +194,8 @@ public record Gaps(Sections state) {
             return Verdict.refused("the gap opened after this dismissal was given");
         }
         // Nothing says which shard is right, so one that was not recovered flags them too.
-        GapDismissal.exceptedBy(dismissal).forEach(name -> state.disputes.mayDifferBetweenShards(name, Wording.EXCEPTED_FROM_RECOVERY));
+        GapDismissal.exceptedBy(dismissal)
+                .forEach(name -> state.disputes.mayDifferBetweenShards(name, Wording.EXCEPTED_FROM_RECOVERY));
         if (state.recoveries.dismiss(gap)) {
             state.stamps.gapClosed(gap);
             return Verdict.SAVED;

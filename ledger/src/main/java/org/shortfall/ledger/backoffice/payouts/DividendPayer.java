@@ -162,7 +162,9 @@ public final class DividendPayer {
 
     /** A shard that is being recovered itself may only lack the take-back of its own copy. */
     private boolean isRenumbered(Dividend dividend, int id) {
-        return state.propagation.isFromRecoveredShard() && !state.recoveries.isOpen() && dividends.twinOf(id, dividend) != null;
+        return state.propagation.isFromRecoveredShard()
+                && !state.recoveries.isOpen()
+                && dividends.twinOf(id, dividend) != null;
     }
 
     /** Adds the type and the pay time that only a copy states, and says whether either was news. */

@@ -87,7 +87,8 @@ public final class Disputes implements Section {
         } else if (verdict.outcome() == Outcome.SAVED) {
             booked(id, input);
             if (input instanceof Split split) {
-                if (state.propagation.isTaking() && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
+                if (state.propagation.isTaking()
+                        && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
                     bookedAsDated(id, split);
                 }
                 if (state.versions.has(RuleChange.ACTIONS_NEED_TIMES)) {
@@ -176,7 +177,9 @@ public final class Disputes implements Section {
             case OptionAdjustment it -> it.effectiveNs() != OptionAdjustment.UNSTATED;
             default -> true;
         };
-        if (changesHoldings && state.recoveries.isOpen() && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
+        if (changesHoldings
+                && state.recoveries.isOpen()
+                && state.versions.has(RuleChange.ACTIONS_UNDER_LOST_NAMES_ARE_DISPUTED)) {
             toCarry.add(describe(name, action, false));
         }
     }

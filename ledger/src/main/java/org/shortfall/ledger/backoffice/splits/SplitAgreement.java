@@ -83,7 +83,9 @@ public final class SplitAgreement implements Section {
 
     /** Stops waiting for word of the splits from before this time, and returns them. */
     List<Split> presumeInEffectBefore(long timeNs) {
-        List<Split> past = toComeThere.stream().filter(split -> split.effectiveNs() < timeNs).toList();
+        List<Split> past = toComeThere.stream()
+                .filter(split -> split.effectiveNs() < timeNs)
+                .toList();
         toComeThere.removeAll(past);
         return past;
     }
