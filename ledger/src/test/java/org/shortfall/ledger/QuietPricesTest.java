@@ -68,7 +68,11 @@ class QuietPricesTest {
         "V7, BY--YO, false",
         "V7, BY--OY, false",
         "V7, OO--YYYYY, false",
-        "V7, BB---------, false"
+        "V7, BB---------, false",
+        "V7, OY--BYY, false",
+        "V7, OO--BYY, true",
+        "V7, BY--BYY, true",
+        "V7, OY--BBBBB--BBBBB--BYY, true"
     })
     void soIsOneThatHasMissedTwoOfItsMarketsSessions(Version version, String days, boolean isQuiet) {
         market = new PortfolioDesk(version, "2027-02-18", "X kind=stock price=100", "Y kind=stock price=100");
@@ -82,6 +86,19 @@ class QuietPricesTest {
             feed.epoch(day == '-' ? "" : hasX ? "X=100 Y=100" : "Y=100", market.nowS);
         }
         assertThat(causes().contains(Reason.Cause.QUIET_PRICE)).isEqualTo(isQuiet);
+    }
+
+    @Test
+    void sessionsThatOnlyFastClocksSawAreNotMissed() {
+        market = new PortfolioDesk(Version.V7, "2027-02-18", "X kind=stock price=100");
+        holder = market.open("rules", "X=10");
+        long thursdayS = LocalDate.parse("2027-02-25").toEpochDay() * 86_400;
+        FeedDesk feed = new FeedDesk(market);
+        for (int hour : new int[] {13, 14, 15, 16, 17, 18, 8 * 24, 19}) {
+            market.nowS = thursdayS + hour * 3_600L;
+            feed.epoch(hour < 24 ? "X=100" : "", market.nowS);
+        }
+        assertThat(causes()).isEmpty();
     }
 
     @Test

@@ -35,7 +35,13 @@ public final class MissedSessions implements Section {
 
     private static final int POINTS = 4;
 
+    /** The last weekday on which the instrument had no tick, and was not a busy one. */
+    private static final int LAST_THIN_DAY = 5;
+
     private static final int HOURS_OF_A_BUSY_DAY = 5;
+
+    /** A thinly traded stock ticks all day when it has news, and is then as quiet as before. */
+    private static final int DAYS_UNTIL_NOT_THIN = 14;
 
     /** A symbol may be dropped early in the first session after a long weekend. */
     private static final int MOST_DAYS_SINCE_BUSY = 5;
@@ -51,7 +57,7 @@ public final class MissedSessions implements Section {
     private record Market(int feed, int currency, Kind kind) {}
 
     private final Sections state;
-    private final LongRows rows = new LongRows(5);
+    private final LongRows rows = new LongRows(6);
 
     MissedSessions(Sections state) {
         this.state = state;
@@ -63,12 +69,16 @@ public final class MissedSessions implements Section {
 
     void timeMovedFrom(long beforeNs) {
         long nowNs = state.calendar.nowNs();
-        if (nowNs / HOUR_NS <= beforeNs / HOUR_NS || !state.versions.has(RuleChange.MISSED_SESSIONS)) {
+        if (nowNs / HOUR_NS == beforeNs / HOUR_NS || !state.versions.has(RuleChange.MISSED_SESSIONS)) {
             return;
         }
         long day = JournalDays.dayAt(beforeNs);
         long today = JournalDays.dayAt(nowNs);
-        Map<Market, List<Integer>> busy = new HashMap<>();
+        if (nowNs < beforeNs) {
+            state.instruments.forEachListed(id -> takeBackDaysFrom(today, id));
+            return;
+        }
+        Map<Market, List<Integer>> markets = new HashMap<>();
         state.instruments.forEachListed(id -> {
             if (!state.instruments.isOption(id)
                     && state.prices.unmentioned.isFed(id)
@@ -76,15 +86,15 @@ public final class MissedSessions implements Section {
                 if (state.instruments.latestTickNs(id) >= beforeNs - beforeNs % HOUR_NS) {
                     countHour(id, day);
                 }
-                if (today > day && wasBusy(id) && !areTooMany(id)) {
+                if (today > day && rows.get(id, DAY) != 0 && !areTooMany(id)) {
                     Terms terms = state.instruments.get(id).terms();
-                    busy.computeIfAbsent(
+                    markets.computeIfAbsent(
                                     new Market(terms.feed(), terms.currency(), terms.kind()), _ -> new ArrayList<>())
                             .add(id);
                 }
             }
         });
-        busy.forEach((market, ids) -> {
+        markets.forEach((market, ids) -> {
             // A bond may trade all day when it is new, and then not for weeks.
             if (market.kind != Kind.BOND) {
                 countMissed(ids, day, today);
@@ -98,26 +108,37 @@ public final class MissedSessions implements Section {
         }
     }
 
+    /** Fast clocks have been corrected, so those days have yet to pass. */
+    private void takeBackDaysFrom(long today, int id) {
+        if (rows.get(id, DAY) != 0) {
+            long silentDays = Math.max(0, today - rows.get(id, SILENT_AFTER_DAY) - 1);
+            rows.set(id, POINTS, Math.min(rows.get(id, POINTS), POINTS_IF_OPEN * silentDays));
+            rows.set(id, LAST_THIN_DAY, Math.min(rows.get(id, LAST_THIN_DAY), today));
+        }
+    }
+
     private void countHour(int id, long day) {
         long hours = rows.get(id, DAY) == day ? rows.get(id, HOURS) + 1 : 1;
         rows.set(id, DAY, day);
         rows.set(id, HOURS, hours);
-        if (hours >= HOURS_OF_A_BUSY_DAY) {
+        if (hours >= HOURS_OF_A_BUSY_DAY && day - rows.get(id, LAST_THIN_DAY) > DAYS_UNTIL_NOT_THIN) {
             rows.set(id, LAST_BUSY_DAY, day);
         }
     }
 
     private void countMissed(List<Integer> market, long firstDay, long today) {
-        boolean wasOpen =
-                2 * market.stream().filter(id -> tickedDay(id) >= firstDay).count() >= market.size();
+        List<Integer> busy = market.stream().filter(this::wasBusy).toList();
+        boolean wasOpen = 2 * busy.stream().filter(id -> tickedDay(id) >= firstDay).count() >= busy.size();
         for (int id : market) {
             long weekdays = LongStream.range(Math.max(firstDay, tickedDay(id) + 1), today)
                     .filter(day -> LocalDate.ofEpochDay(day).getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0)
                     .limit(TOO_MANY_POINTS)
                     .count();
-            if (weekdays > 0 && (wasOpen || market.size() == 1)) {
-                rows.set(id, POINTS, pointsOf(id) + (market.size() == 1 ? weekdays : POINTS_IF_OPEN));
+            if (weekdays > 0 && wasBusy(id) && (wasOpen || busy.size() == 1)) {
+                rows.set(id, POINTS, pointsOf(id) + (busy.size() == 1 ? weekdays : POINTS_IF_OPEN));
                 rows.set(id, SILENT_AFTER_DAY, tickedDay(id));
+            } else if (weekdays > 0 && wasOpen) {
+                rows.set(id, LAST_THIN_DAY, today - 1);
             }
         }
     }
