@@ -5,4 +5,4 @@
 - **Cause:** The generator prices a put from its stock's true path, and at that rate ticks the stock only every half second. A trace of its ticks found 880 options that moved by over 5% of a stock more than the stock's last tick had. One went from 0.94 to 3.07 while its stock still stood at 38.65. None did so against the true path, and none at 2 million ticks a second.
 - **Fix:** The engine is right: a misprint is the same input, the account's marks contradict each other, and the flag ends with the stock's next tick (`OptionJumpsTest`). The benchmark now expects that flag on options, only on a crash day whose ticks are too slow.
 - **Test:** `SilentOptionsTest`.
-- **Cost:** At such rates the benchmark can't catch a false `suspect_mark` on an option.
+- **Cost:** At such rates the benchmark can't catch a false `suspect_mark` on an option, unless it lasts to the close.

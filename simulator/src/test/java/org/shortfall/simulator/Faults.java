@@ -248,7 +248,6 @@ final class Faults {
         long stepNs = timeline.any(List.of(100 * MS, SECOND, 3600 * SECOND)) * (timeline.chance(0.5) ? 1 : -1);
         for (Machine stepped : timeline.chance(0.3) ? simulation.machines : List.of(machine)) {
             stepped.log("has its clock stepped by " + stepNs / MS + " ms");
-            stepped.hasBeenFast |= stepNs > 0;
             during(() -> stepped.clockErrorNs = stepNs, () -> stepped.clockErrorNs = 0);
         }
     }

@@ -225,9 +225,8 @@ final class Simulation {
             machine.disk.setCapacityBytes(Long.MAX_VALUE);
             if (machine.isUp()
                     && machine.clockErrorAtStartNs > 0
-                    && machines.stream().allMatch(each -> each.hasBeenFast)) {
-                // A node that has known only fast clocks stays stale until an operator confirms the new time in this
-                // way.
+                    && machines.stream().allMatch(each -> each.hasStartedFast)) {
+                // A node that has known only fast clocks stays stale until an operator restarts it.
                 machine.kill();
             }
             machine.start();

@@ -64,7 +64,7 @@ public final class FinalState {
 
     private Margin withoutReasons(Margin found) {
         boolean isExplained =
-                !found.reasons().isEmpty() && found.reasons().stream().allMatch(silent::explains);
+                !found.reasons().isEmpty() && found.reasons().stream().allMatch(silent::explainsAtClose);
         return new Margin(found.equity(), found.requirement(), found.incomplete() && !isExplained, found.overridden());
     }
 }

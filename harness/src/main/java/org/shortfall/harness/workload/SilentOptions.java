@@ -35,8 +35,13 @@ public final class SilentOptions {
     }
 
     public boolean explains(Reason reason) {
-        return (reason.cause() == Reason.Cause.LAGGING_OPTION && onIndexes.contains(reason.instrument()))
-                || (reason.cause() == Reason.Cause.UNQUOTED_OPTION && names.contains(reason.instrument()))
+        return explainsAtClose(reason)
                 || (reason.cause() == Reason.Cause.SUSPECT_MARK && mayLeadUnderlyings.contains(reason.instrument()));
+    }
+
+    /** By then every underlying has followed. */
+    public boolean explainsAtClose(Reason reason) {
+        return (reason.cause() == Reason.Cause.LAGGING_OPTION && onIndexes.contains(reason.instrument()))
+                || (reason.cause() == Reason.Cause.UNQUOTED_OPTION && names.contains(reason.instrument()));
     }
 }
