@@ -33,6 +33,9 @@ final class AnchoredClock {
     /** The greatest that any has proved since this process started. It moves with the anchor's slew, as the monotonic clock may drift. */
     private final AtomicLong everProvedNs = new AtomicLong(Long.MIN_VALUE / 2);
 
+    /** What every clock that this process has heard once showed. It moves with the slew too. */
+    private final AtomicLong allShowedNs = new AtomicLong(Long.MIN_VALUE / 2);
+
     AnchoredClock(Clock clock) {
         this.clock = clock;
         wallOffsetNs = readWallOffsetNs();
@@ -58,12 +61,16 @@ final class AnchoredClock {
 
     /** Any thread may call this. */
     long everProvedNs() {
-        return everProvedNs.get();
+        return Math.max(everProvedNs.get(), allShowedNs.get());
     }
 
-    /** Every clock of the shard has shown at least this offset. That counts like a watermark that has proved it. */
+    /** Every clock heard so far has shown at least this offset. That counts like a watermark that has proved it. */
     void allShowed(long offsetNs) {
-        everProvedNs.accumulateAndGet(offsetNs, Math::max);
+        allShowedNs.set(offsetNs);
+    }
+
+    long allShowedNs() {
+        return allShowedNs.get();
     }
 
     void feedReached(long watermarkNs, long nowNs) {
@@ -83,6 +90,7 @@ final class AnchoredClock {
             long movedNs = Math.clamp(stepNs, -slewNs, slewNs);
             anchorNs += movedNs;
             everProvedNs.addAndGet(movedNs);
+            allShowedNs.addAndGet(movedNs);
             agreedAtNs = nowNs;
         } else if (nowNs - agreedAtNs >= STEP_LASTS_NS) {
             followStep(nowNs, lowestNs);

@@ -5,6 +5,7 @@ import static org.shortfall.prices.InstrumentRows.FEED_TIME;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.agrona.collections.Long2LongHashMap;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -25,6 +26,9 @@ final class FeedTicks {
 
     /** These instruments' latest ticks may be older than the journal's of the same time, so they are kept out of it. */
     final BitSet unproven = new BitSet();
+
+    /** By instrument, the date of a latest tick that won a tie although this copy may have been behind another. */
+    private final Long2LongHashMap wonNs = new Long2LongHashMap(Long.MAX_VALUE);
 
     /** The first feed to tick an instrument keeps its tick in the instrument's row, under this key. */
     private int key = NO_KEY;
@@ -91,6 +95,7 @@ final class FeedTicks {
         if (lastNs == NO_TIME || Tick.supersedes(timeNs, price, lastNs, price(id))) {
             if (lastNs != NO_TIME && Corrections.mayDate(lastNs, timeNs)) {
                 takenBack.add(id, price(id), lastNs);
+                wonNs.remove(id);
             } else if (joinedLate.get(id)) {
                 joinedLate.clear(id);
             }
@@ -113,6 +118,14 @@ final class FeedTicks {
     /** The copy's sequence has broken, after it had named these instruments. */
     void broke(BitSet named) {
         beforeBreak.or(named);
+    }
+
+    void won(int id) {
+        wonNs.put(id, timeNs(id));
+    }
+
+    boolean hasWon(int id) {
+        return wonNs.get(id) == timeNs(id);
     }
 
     boolean isFromBeforeBreak(int id) {

@@ -16,7 +16,8 @@ import org.shortfall.protocol.Watermark;
  * the leader drops the instruments that have had two prices for one time, and a copy that agrees with the journal names them again.
  */
 final class Handovers {
-    private record Supply(Watermark watermark, boolean isOwn, long guardedUntilNs) {}
+    /** @param peersGuardedUntilNs the guard against only those ties that a peer wins, which is never the shorter */
+    private record Supply(Watermark watermark, boolean isOwn, long guardedUntilNs, long peersGuardedUntilNs) {}
 
     private final DeskState desk;
     private final @Nullable Supply[] byFeed = new Supply[Limits.MAX_FEEDS];
@@ -58,19 +59,23 @@ final class Handovers {
         for (Watermark each : claimed) {
             Supply last = lastSupply(each.feed(), nowNs);
             long guardedUntilNs = last == null ? nowNs : last.guardedUntilNs;
+            long peersGuardedUntilNs = last == null ? nowNs : last.peersGuardedUntilNs;
             if (last == null || !each.equals(last.watermark)) {
                 boolean isOwn = own.contains(each);
                 if (last != null
-                        && !(isOwn && last.isOwn)
                         && each.timeNs() - last.watermark.timeNs() >= Coverage.MOST_BEHIND_NS
                         && mayHaveAdmittedSlowTicks(last.watermark, nowNs)) {
-                    guardedUntilNs = nowNs + Timing.FRESH_NS;
+                    peersGuardedUntilNs = nowNs + Timing.FRESH_NS;
+                    // This site has ordered its own copy's ticks, but a slow peer's may be on their way.
+                    guardedUntilNs = isOwn && last.isOwn ? guardedUntilNs : peersGuardedUntilNs;
                 }
-                byFeed[each.feed()] = new Supply(each, isOwn, guardedUntilNs);
+                byFeed[each.feed()] = new Supply(each, isOwn, guardedUntilNs, peersGuardedUntilNs);
             }
-            if (nowNs - guardedUntilNs < 0) {
-                BitSet tied = desk.mentions.namedAmong(desk.table.recentTies.all(), each.feed());
+            if (nowNs - peersGuardedUntilNs < 0) {
+                RecentIds ties = nowNs - guardedUntilNs < 0 ? desk.table.recentTies : desk.table.wonByPeers;
+                BitSet tied = desk.mentions.namedAmong(ties.all(), each.feed());
                 desk.table.recentTies.remove(tied);
+                desk.table.wonByPeers.remove(tied);
                 crossed.or(tied);
             }
             if (!crossed.isEmpty()) {
@@ -92,7 +97,7 @@ final class Handovers {
         Supply last = byFeed[feed];
         Watermark journaled = desk.journaled.of(feed);
         return journaled != null && (last == null || journaled.timeNs() > last.watermark.timeNs())
-                ? new Supply(journaled, false, nowNs)
+                ? new Supply(journaled, false, nowNs, nowNs)
                 : last;
     }
 

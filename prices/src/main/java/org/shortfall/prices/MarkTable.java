@@ -29,6 +29,9 @@ final class MarkTable {
     /** Two prices for one time were offered. */
     final RecentIds recentTies = new RecentIds();
 
+    /** Those ties that a peer's price has won. */
+    final RecentIds wonByPeers = new RecentIds();
+
     /** The offered mark supersedes the journal's. For any other instrument, the journal reflects every tick ever offered. */
     private final IdSet unjournaled = new IdSet();
 
@@ -163,7 +166,9 @@ final class MarkTable {
             if (row % AT_ONCE == 0) {
                 rows.prefetch(marks, row);
             }
-            offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
+            if (offer(marks.instrument(row), marks.price(row), marks.timeNs(row))) {
+                wonByPeers.add(marks.instrument(row));
+            }
             unrelayed.remove(marks.instrument(row));
             latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));
         }
@@ -180,8 +185,10 @@ final class MarkTable {
         compareAgain(id);
     }
 
-    private void offer(int id, long price, long timeNs) {
-        if (ties(id, price, timeNs)) {
+    /** Returns whether the mark has won a tie. */
+    private boolean offer(int id, long price, long timeNs) {
+        boolean isTie = ties(id, price, timeNs);
+        if (isTie) {
             recentTies.add(id);
         }
         if (Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE))) {
@@ -190,8 +197,10 @@ final class MarkTable {
                 unjournaled.add(id);
                 unrelayed.add(id);
                 unsent.add(id);
+                return isTie;
             }
         }
+        return false;
     }
 
     /** @param tied takes each instrument for which a feed at this site has another price of the mark's time */

@@ -171,8 +171,7 @@ final class Omissions {
             if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
                 slowFeeds |= 1L << bit;
             }
-            if (desk.journaled.covers(
-                    bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
+            if (desk.reached.covers(bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
                 lateFeeds |= 1L << bit;
             } else if (local.isLive(nowNs)) {
                 liveFeeds |= 1L << bit;

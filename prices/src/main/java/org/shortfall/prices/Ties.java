@@ -25,9 +25,7 @@ final class Ties {
 
     private final FeedInstruments catalogue;
     private final MarkTable table;
-
     private final Watermarks journaled;
-
     private final MentionTracker mentions;
     private final Timekeeper time;
     private final DoubtedPrices doubts;
@@ -108,6 +106,9 @@ final class Ties {
         }
         boolean wasUnproven = latest.unproven.get(id);
         boolean hadStanding = latest.has(id, standing, standingNs);
+        // The table has yet to get the earlier rows of this message.
+        boolean hadNext = !wasUnproven && latest.knows(id) && table.wouldStand(id, latest.price(id), latest.timeNs(id));
+        boolean hadWon = latest.hasWon(id) && feed.isInSequence();
         boolean corrects = latest.isCorrectedBy(id, price, sourceNs);
         boolean isNew = isLatest && (message.image() ? latest.timeNs(id) < sourceNs : !latest.knows(id));
         if (price == standing && (isNew || wasUnproven) && !isLate && sourceNs <= standingNs) {
@@ -118,6 +119,10 @@ final class Ties {
         if (price == standing) {
             // A late copy may only be passing through this price, on its way to others that the journal has had.
             latest.unproven.set(id, wasUnproven && isLate);
+            if (isNew && !table.isOfferJournaled(id)) {
+                // A peer may have relayed the standing mark to a site that does not lead, and stopped.
+                feed.disagreements.watch(id);
+            }
         } else if (isNews && price == latest.price(id)) {
             boolean isFirstWord = (isNew || (wasBroken && message.image())) && sourceNs <= standingNs;
             boolean wins = table.wouldStand(id, price, timeNs);
@@ -127,12 +132,14 @@ final class Ties {
                 // Between two feeds the higher price wins, so only one that loses raises a question.
                 isWithheld = isIgnored && !(isFirstWord && mayBeOfItsOwnFeed(id, message.feed(), sourceNs));
             } else {
-                boolean follows = hadStanding && !wasBroken && !(wasUnproven && mayBeBehind);
+                boolean follows = (hadStanding || hadNext) && !wasBroken && !(wasUnproven && mayBeBehind);
                 boolean mayBeOld = wasBroken || (wasUnproven && !follows) || feed.mayBeFromACache(sourceNs);
+                // A prompter copy may have conflated that winner away, and then only this copy can take it back.
+                boolean endsItsOwn = follows && hadWon;
                 isWithheld = isIgnored
                         || isFirstWord
                         || (wins
-                                && (isFarBehind(message.feed(), feed)
+                                && ((isFarBehind(message.feed(), feed) && !endsItsOwn)
                                         || (mayBeBehind && !follows)
                                         || (mayBeOld && hasReturned(feed, id))));
             }
@@ -142,6 +149,8 @@ final class Ties {
                 feed.disagreements.withhold(id, sourceNs, isUnseen);
             } else if (!wins && isOwn) {
                 feed.disagreements.lost(id);
+            } else if (wins && mayBeBehind) {
+                latest.won(id);
             }
         }
         // Dated just before the standing mark, the tick still names its instrument and replaces nothing.

@@ -22,6 +22,7 @@ final class Timekeeper {
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
     private final AnchoredClock own;
+    private final long firstAnchorNs;
     private final AgreedClock agreed;
     private final @Nullable PeerClock[] peers;
     private long pingedAtNs;
@@ -29,11 +30,6 @@ final class Timekeeper {
     private long pingingOftenSinceNs;
     private boolean checked;
     private boolean hasHeardReplica;
-
-    /** How many clocks this process has yet to hear, and the earliest of the others as each was first heard. */
-    private int unheard;
-
-    private long earliestFirstNs = Long.MAX_VALUE;
 
     /** A time that is known to have come, or zero: the last that the clocks agreed on, or a later one of the journal. */
     private long passedNs;
@@ -52,10 +48,12 @@ final class Timekeeper {
         pingedAtNs = busyAtNs - PING_EVERY_NS;
         pingingOftenSinceNs = busyAtNs;
         checked = options.members() == 1;
-        unheard = options.members();
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
         agreed = new AgreedClock(clock, own.anchorNs(), checked);
-        heardFirst(own.anchorNs());
+        firstAnchorNs = own.anchorNs();
+        if (checked) {
+            own.allShowed(firstAnchorNs);
+        }
     }
 
     AgreedClock agreed() {
@@ -158,7 +156,8 @@ final class Timekeeper {
     void onPong(int member, Pong pong, long nowNs) {
         boolean isWitness = member >= peers.length;
         int peer = member % peers.length;
-        if (!isWitness && !hasHeardReplica && pong.ping().boot() == options.bootId()) {
+        boolean isFirstReplica = !isWitness && !hasHeardReplica && pong.ping().boot() == options.bootId();
+        if (isFirstReplica) {
             hasHeardReplica = true;
             Arrays.fill(peers, null);
         }
@@ -181,10 +180,9 @@ final class Timekeeper {
             PeerClock first = new PeerClock(pong, nowNs);
             peers[peer] = first;
             if (known == null && !isWitness) {
-                heardFirst(first.earliestAnchorNs(own.anchorNs()));
+                heardFirst(first, isFirstReplica);
             }
         }
-
         checked = true;
         vote(nowNs);
     }
@@ -192,12 +190,11 @@ final class Timekeeper {
     /**
      * If all clocks go back from where they stood at this node's start, that is a fault beside a late feed or a correction beside a
      * prompt one, and nothing tells which. So ages keep counting from the old time, until an operator restarts the node.
+     * A site that has been dark all along has no say until it returns.
      */
-    private void heardFirst(long offsetNs) {
-        earliestFirstNs = Math.min(Math.min(earliestFirstNs, own.anchorNs()), offsetNs);
-        if (--unheard == 0) {
-            own.allShowed(earliestFirstNs);
-        }
+    private void heardFirst(PeerClock peer, boolean isFirstReplica) {
+        long shownNs = isFirstReplica ? Math.min(firstAnchorNs, own.anchorNs()) : own.allShowedNs();
+        own.allShowed(Math.min(shownNs, peer.earliestAnchorNs(shownNs)));
     }
 
     /** The watermarks with local stamps, or none if they were stamped by a process that has not answered a ping. */

@@ -81,17 +81,25 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {165, 875, 2213, 2515})
+    @ValueSource(longs = {165, 875, 2213, 2515, 3180, 3693})
     void soItIsAtANodeThatHasJustStarted(long seed) {
         soItIsWhenNodesFailAndMessagesAreLostToo(seed);
     }
 
     @Test
     @ExpectedToFail(
-            value = "about one seed in 10,000 still has an old price fresh",
+            value = "about one seed in 4,000 still has an old price fresh",
             withExceptions = AssertionError.class)
     void soItIsOnEverySeed() {
-        everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(39_387);
+        soItIsWhenNodesFailAndMessagesAreLostToo(3_078);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the leader admits a mention that has waited while its copy came to disagree",
+            withExceptions = AssertionError.class)
+    void soItIsOnEverySeedWithWholeSeconds() {
+        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(3_050);
     }
 
     private void play(Runnable someFault) {
@@ -125,7 +133,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069, 14418, 19769, 26510})
+    @ValueSource(longs = {436, 825, 875, 1637, 1685, 3004, 5069, 14418, 19769, 26510, 39387})
     void soItIsWhenAnImageCrossesALateCopysTick(long seed) {
         everyFreshMarkIsTheSourcesLastAndANewTickEndsEveryDoubt(seed);
     }

@@ -99,6 +99,37 @@ class SteppedClocksTest {
         assertThat(shard.sites).allMatch(site -> site.desk.freshness().isTimeInDoubt(site.monotonicNs()));
     }
 
+    @Test
+    void norAStepOfTheOnlyTwoClocksThatHaveBeenHeard() {
+        shard.time.runMs(3_000);
+        feed.lines.forEach(line -> line.lagNs = 2 * SECOND);
+        shard.site(C).dark = true;
+        startAllWithError(0);
+        List<FakeSite> metro = List.of(shard.site(A), shard.site(B));
+        metro.forEach(site -> site.wallErrorNs = -2 * SECOND);
+        shard.time.runMs(12_000);
+        assertThat(metro).allMatch(site -> site.ageMs(0) > Limits.FRESH_MS);
+
+        shard.site(C).dark = false;
+        shard.time.runMs(1_000);
+        assertThat(metro).allMatch(site -> site.ageMs(0) > Limits.FRESH_MS);
+    }
+
+    @Test
+    void aReturningSiteConfirmsTheCorrectionOfTwoFastClocks() {
+        feed.lines.forEach(line -> line.dead = true);
+        shard.site(C).dark = true;
+        startAllWithError(2 * SECOND);
+        shard.sites.forEach(site -> site.wallErrorNs = 0);
+        shard.time.runMs(12_000);
+
+        shard.site(C).dark = false;
+        shard.restart(shard.site(C));
+        feed.lines.forEach(line -> line.dead = false);
+        shard.time.runMs(1_000);
+        assertAllFresh();
+    }
+
     @ParameterizedTest
     @CsvSource({"-20, 15, true", "-20, 60, false", "0, 60, false"})
     void whatIsDueByTheLaterOfOnlyTwoClocksMakesAnswersStaleUntilTheyAgree(long errorS, long dueInS, boolean isStale) {

@@ -109,6 +109,33 @@ class WholeSecondsTest {
         assertFreshAndRightFor(4_000);
     }
 
+    @Test
+    void copiesThatAreAllSlowKeepItFresh() {
+        startTrading(1);
+        copies.forEach(copy -> copy.lagNs += 120 * MS);
+        assertFreshAndRightFor(4_000);
+    }
+
+    @Test
+    void aSlowCopyTakesBackAPriceThatAPromptOneConflatedAway() {
+        startTrading(1);
+        isTrading = false;
+        copies.forEach(copy -> copy.conflates = true);
+        copies.get(B).lagNs = 70 * MS;
+        copies.get(C).isDead = true;
+        print(0, 100);
+        shard.time.runMs(150);
+        copies.get(A).isDead = true;
+        print(0, 99);
+        shard.time.runMs(30);
+        print(0, 100);
+        shard.time.runMs(5);
+        copies.get(A).isDead = false;
+        shard.time.runMs(50);
+        copies.get(B).lagNs = 130 * MS;
+        assertFreshAndRightFor(2_000);
+    }
+
     static LongStream seeds() {
         return LongStream.range(Long.getLong("from", 0), Long.getLong("seeds", 32));
     }

@@ -28,7 +28,8 @@ class SilentOptionsTest {
         assertThat(jumped.stream()).allMatch(option -> expected.explains(suspect(option)));
         assertThat(expected.explains(suspect(instruments.options.first()))).isEqualTo(areExpected);
         assertThat(expected.explains(suspect(instruments.stocks.first()))).isFalse();
-        assertThat(expected.explainsAtClose(suspect(instruments.options.first()))).isFalse();
+        assertThat(expected.explainsAtClose(suspect(instruments.options.first())))
+                .isFalse();
     }
 
     private Reason suspect(int instrument) {

@@ -128,7 +128,8 @@ public final class MissedSessions implements Section {
 
     private void countMissed(List<Integer> market, long firstDay, long today) {
         List<Integer> busy = market.stream().filter(this::wasBusy).toList();
-        boolean wasOpen = 2 * busy.stream().filter(id -> tickedDay(id) >= firstDay).count() >= busy.size();
+        boolean wasOpen =
+                2 * busy.stream().filter(id -> tickedDay(id) >= firstDay).count() >= busy.size();
         for (int id : market) {
             long weekdays = LongStream.range(Math.max(firstDay, tickedDay(id) + 1), today)
                     .filter(day -> LocalDate.ofEpochDay(day).getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0)
