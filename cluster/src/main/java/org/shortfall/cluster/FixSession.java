@@ -152,7 +152,12 @@ public record FixSession(
                 copyName(),
                 hours,
                 requireNonNullElse(holidays, List.of()),
-                requireNonNullElse(accounts, List.of()));
+                requireNonNullElse(accounts, List.of()),
+ switch (spreadForm().orElse(SpreadForm.LEGS)) {
+ case LEGS -> null;
+ case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
+ case BOTH -> SessionDeclarations.Declaration.BOTH;
+ });
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */

@@ -79,7 +79,11 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
         apply(Epoch.of(time.nowNs(), Marks.NONE));
     }
 
-    void upgrade() {
+    Version version() {
+return ledger.version();
+}
+
+void upgrade() {
         apply(new Activation(Version.CURRENT));
     }
 

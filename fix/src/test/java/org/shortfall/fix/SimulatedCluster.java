@@ -32,7 +32,7 @@ final class SimulatedCluster implements AutoCloseable {
 
     void declare(FixSession session) {
         config = config.withFixSession(session);
-        shards.forEach(shard -> shard.save(config.sessionDeclarations()));
+        shards.forEach(shard -> shard.save(config.sessionDeclarations().asIn(shard.version())));
     }
 
     SimulatedNode start(String node, FixSession session, SimulatedNode.Disk disk) {

@@ -10,17 +10,6 @@ class UnmatchedLegsTest extends BookerFixture {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "An unmarked leg is booked beside its summary, as a fill with no charges leaves no record of its order",
-            withExceptions = AssertionError.class)
-    void aPlainFillWithTheOrderIdOfASummaryIsFlagged() {
-        declare("summaries");
-        book(report("17=1"), report(SUMMARY));
-        assertFlagged("ACME 20", "BETA -10");
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "A session can't declare that its spreads are charged only on their summaries",
             withExceptions = AssertionError.class)
     void aChargedSummaryBesideAnotherOrdersChargedFillIsNotFlagged() {

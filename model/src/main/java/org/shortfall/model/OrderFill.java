@@ -16,6 +16,9 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
     /** Refuses a fill with a new ExecID whose other names belong to a trade already. */
     public static final String FOLLOWS_EARLIER_REPORT = "it follows an earlier report, and no ExecID (17) ties the two";
 
+    /** The order of a drop copy's fill that names none, where the shard must not take it for a row of a file. */
+    public static final String NO_ORDER = "NONE";
+
     public static final String BEFORE_TRADE_ID = "trade ";
     public static final String AFTER_TRADE_ID = " in ";
     /** The order follows each of these in an ExecID. */

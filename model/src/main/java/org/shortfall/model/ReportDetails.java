@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param order the one that it names; null if it names none and is no part of a spread
  * @param isOfSummary its charges are those of all the legs of a spread, and lie on this one
  * @param subject the instrument and side of an order's total, as some venues number their orders by instrument
+ * @param legs how many fills of this account a summary stands for, if each is reported by itself; otherwise zero
  */
 public record ReportDetails(
         ExecutionId id,
@@ -23,7 +24,8 @@ public record ReportDetails(
         boolean isOfSummary,
 
         @Added(since = Version.V7, dispensable = true) @Nullable
-        ReportedFigures subject)
+        ReportedFigures subject,
+@Added(since = Version.V7, dispensable = true) int legs)
         implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
@@ -33,6 +35,7 @@ public record ReportDetails(
     public ReportDetails {
         Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
         charges = List.copyOf(charges);
+Limits.whole("the number of legs", legs, 0, ExecutionId.MOST_LEGS);
         Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
     }
 
@@ -44,7 +47,7 @@ public record ReportDetails(
             @Nullable Busted busted,
             @Nullable String order,
             boolean isOfSummary) {
-        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null);
+        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null, 0);
     }
 
     /** For a report that names no order. */

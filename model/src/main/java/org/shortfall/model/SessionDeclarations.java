@@ -12,6 +12,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
      * @param copy the sessions of one source and copy together carry all of that source's reports
      * @param hours see {@link SessionHours}. Null if they are not stated, and then the session is always due
      * @param accounts those that may trade on it, or empty if any may. A name that ends in {@code *} is a prefix
+     * @param spreads {@link #SUMMARIES} or {@link #BOTH}, or null if it sends no summaries
      */
     public record Declaration(
             String source,
@@ -19,13 +20,20 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             String copy,
             @Nullable String hours,
             List<String> holidays,
-            List<String> accounts) {
+            List<String> accounts, @Added(since = Version.V7) @Nullable String spreads) {
+        public static final String SUMMARIES = "summaries";
+        public static final String BOTH = "both";
+
         public Declaration {
             Limits.name("source", source);
             Limits.name("session", session);
             Limits.name("copy", copy);
             holidays = List.copyOf(holidays);
             accounts = List.copyOf(accounts);
+        }
+
+        public Declaration(String source, String session, String copy, @Nullable String hours, List<String> holidays, List<String> accounts) {
+            this(source, session, copy, hours, holidays, accounts, null);
         }
 
         public SessionHours parseHours() {
@@ -38,5 +46,11 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
         for (Declaration session : sessions) {
             var _ = session.parseHours();
         }
+    }
+
+    /** Without what this version can't journal. */
+    public SessionDeclarations asIn(Version version) {
+        return version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED) ? this : new SessionDeclarations(sessions.stream()
+                .map(it -> new Declaration(it.source, it.session, it.copy, it.hours, it.holidays, it.accounts)).toList());
     }
 }

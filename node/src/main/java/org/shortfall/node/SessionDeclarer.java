@@ -31,6 +31,9 @@ final class SessionDeclarer implements AutoCloseable {
     private final SessionDeclarations configured;
     private final Thread thread;
 
+    /** Whether the shard has had all that the version before an upgrade could take. */
+    private boolean hasDeclared;
+
     SessionDeclarer(ClusterFolder cluster, NodeConfig node, ReplicaState replica) {
         this.cluster = cluster;
         this.node = node;
@@ -57,11 +60,18 @@ final class SessionDeclarer implements AutoCloseable {
                 || !ledger.version().has(RuleChange.DECLARED_SESSIONS)) {
             return false;
         }
-        if (ledger.declaredSessions().equals(configured)) {
-            return true;
+        SessionDeclarations wanted = configured.asIn(ledger.version());
+        boolean isWhole = wanted.equals(configured);
+        if ((isWhole || !hasDeclared) && !ledger.declaredSessions().equals(wanted) && !send(wanted)) {
+            return false;
         }
+        hasDeclared = true;
+        return isWhole;
+    }
+
+    private boolean send(SessionDeclarations wanted) throws InterruptedException {
         try (ShardSender sender = new ShardSender(ClientOptions.ofNode(cluster, node))) {
-            Records body = new Records(ThreadLocalRandom.current().nextLong(), List.of(configured));
+            Records body = new Records(ThreadLocalRandom.current().nextLong(), List.of(wanted));
             return sender.send(node.shard(), body).get().outcomes()[0] != Outcome.REFUSED;
         } catch (ExecutionException e) {
             LOG.warn("The FIX sessions are not journaled yet: {}", e.getMessage());

@@ -72,6 +72,7 @@ record Extras(
                 busted,
                 order,
                 isOfSummary,
-                notice instanceof Notice.OrderTotal total ? total.subject() : null));
+                notice instanceof Notice.OrderTotal total ? total.subject() : null,
+notice instanceof Notice.Spread spread ? spread.legsApart() : 0));
     }
 }

@@ -78,6 +78,13 @@ record Legs(Heading heading, Securities securities) {
         }
     }
 
+    /** At least so many legs are the summary's own account's. It never refuses. */
+    int countInOwnAccount() {
+        int stated = FieldTable.count(heading.report().first(Field.NO_LEGS));
+        boolean areAllOwn = List.of().equals(Heading.ifReadable(this::otherAccounts));
+        return areAllOwn ? Math.min(stated > 0 ? stated : 2, ExecutionId.MOST_LEGS) : 0;
+    }
+
     /** The accounts that the legs name for themselves, other than the summary's. */
     List<String> otherAccounts() {
         String own = heading.id(Side.BUY).account();

@@ -42,6 +42,7 @@ sealed interface Notice {
      *
      * @param legs its {@link OrderSummary} if its legs are reported by themselves. Otherwise empty unless it gives every leg's figures
      * @param lots its own quantity, or zero if that is not known
+     * @param legsApart how many fills are due in its account, if its legs are reported by themselves
      * @param flaw why the figures that it gives can't be booked; otherwise empty
      * @param legAccounts the other accounts that its legs name
      */
@@ -50,8 +51,7 @@ sealed interface Notice {
             String order,
             long timeNs,
             List<Execution> legs,
-            BigDecimal lots,
-            String flaw,
+            BigDecimal lots, int legsApart, String flaw,
             List<String> legAccounts,
             @Nullable Capture capture)
             implements Notice {}

@@ -312,7 +312,7 @@ final class ReportReader {
                     heading.order(),
                     timeNs,
                     legsComeApart ? itself : legs.read(),
-                    requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO),
+                    requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO), legsComeApart ? legs.countInOwnAccount() : 0,
                     "",
                     List.of(),
                     heading.capture());
@@ -325,8 +325,7 @@ final class ReportReader {
                     heading.order(),
                     timeNs,
                     List.of(),
-                    BigDecimal.ZERO,
-                    String.valueOf(e.getMessage()),
+                    BigDecimal.ZERO, 0, String.valueOf(e.getMessage()),
                     legs.otherAccounts(),
                     null);
         }

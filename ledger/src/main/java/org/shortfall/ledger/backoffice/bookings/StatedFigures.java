@@ -67,14 +67,14 @@ final class StatedFigures {
     /** The figures of all the legs are journaled first, and then their busts in order. So an earlier leg stands only if its bust was refused. */
     private boolean contradictsAnotherLeg(ExecutionBust bust) {
         List<Kept.Root> legs = new SummaryLegs(state.reports)
-                .of(bust.id(), summaryOf(bust.refExecId()))
+                .of(bust.id(), SummaryLegs.summaryOf(bust.refExecId()))
                 .toList();
         boolean isEarlier = true;
         for (int i = 0; i < legs.size(); i++) {
             Kept.Root leg = legs.get(i);
             ExecutionId id = (ExecutionId) leg.original().id();
             isEarlier &= !id.equals(bust.target());
-            String itsBust = ExecutionId.ofLeg(summaryOf(bust.id().execId()), i + 1);
+            String itsBust = ExecutionId.ofLeg(SummaryLegs.summaryOf(bust.id().execId()), i + 1);
             if (isEarlier
                     ? leg.booked() != null
                     : itsBust.length() > Limits.MAX_NAME_LENGTH
@@ -83,10 +83,6 @@ final class StatedFigures {
             }
         }
         return false;
-    }
-
-    private static String summaryOf(String leg) {
-        return leg.substring(0, Math.max(0, leg.lastIndexOf('/')));
     }
 
     private boolean contradicts(@Nullable ReportDetails stated, Kept.Root root) {

@@ -10,6 +10,10 @@ import org.shortfall.model.Side;
 
 /** Finds the legs that were booked from a spread's summary, by their names. */
 public record SummaryLegs(KeptReports kept) {
+    static String summaryOf(String leg) {
+        return leg.substring(0, Math.max(0, leg.lastIndexOf('/')));
+    }
+
     /** In their order. {@code report} gives the source, the date and the account. */
     public Stream<Kept.Root> of(ExecutionId report, String summary) {
         return Stream.iterate(1, number -> number <= ExecutionId.MOST_LEGS, number -> number + 1)

@@ -26,7 +26,9 @@ import org.shortfall.protocol.Smile;
 public final class DeclaredSessions implements Section {
     private record Entry(Declaration declared, Attendance attendance, Coverage coverage, CopyCounts counts) {}
 
-    private final Gaps gaps;
+    public final AwaitedLegs awaitedLegs = new AwaitedLegs();
+
+private final Gaps gaps;
     private final Names accountNames;
     private final Runnable onRestored;
     private volatile SessionDeclarations latest = new SessionDeclarations(List.of());
@@ -38,7 +40,9 @@ public final class DeclaredSessions implements Section {
     /** Only for the sources whose sessions all list their accounts. */
     private final Map<String, SourceAccounts> accountsBySource = new HashMap<>();
 
-    DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
+    private final Map<String, String> spreadsBySource = new HashMap<>();
+
+DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
         this.onRestored = onRestored;
         this.gaps = gaps;
         this.accountNames = accountNames;
@@ -67,6 +71,7 @@ public final class DeclaredSessions implements Section {
         dropped.values().forEach(entry -> entry.attendance.closeGap());
         otherCopies.clear();
         accountsBySource.clear();
+spreadsBySource.clear();
         entries.values().stream()
                 .collect(groupingBy(entry -> entry.declared.source()))
                 .forEach(this::index);
@@ -79,6 +84,9 @@ public final class DeclaredSessions implements Section {
                     new TreeMap<>(sessions.stream().collect(groupingBy(each -> each.declared.copy())));
             byCopy.remove(entry.declared.copy());
             otherCopies.put(entry.declared.session(), List.copyOf(byCopy.values()));
+            if (entry.declared.spreads() != null) {
+                spreadsBySource.put(source, entry.declared.spreads());
+            }
         }
         if (sessions.stream().noneMatch(entry -> entry.declared.accounts().isEmpty())) {
             List<String> patterns = sessions.stream()
@@ -94,8 +102,12 @@ public final class DeclaredSessions implements Section {
         return listed == null || listed.contains(account);
     }
 
-    boolean isEmpty() {
-        return entries.isEmpty();
+    /** Null unless one of the source's sessions sends summaries, and always before version 7. */
+    public @Nullable String spreadsOf(String source) {
+        return spreadsBySource.isEmpty() ? null : spreadsBySource.get(source);
+    }
+
+    boolean isEmpty() { return entries.isEmpty() && awaitedLegs.isEmpty();
     }
 
     /** A session that is not declared has no other copy, so nothing needs to be kept for it. */
@@ -195,7 +207,7 @@ public final class DeclaredSessions implements Section {
     }
 
     long dueAfter(long nowNs) {
-        long dueNs = Long.MAX_VALUE;
+        long dueNs = awaitedLegs.dueNs();
         for (Entry entry : entries.values()) {
             long lapseNs = entry.coverage.coveredUntilNs() + LEASE_NS;
             dueNs = Math.min(
@@ -207,7 +219,7 @@ public final class DeclaredSessions implements Section {
     @Override
     public Items freeze() {
         List<byte[]> items = new ArrayList<>();
-        if (!entries.isEmpty()) {
+        if (!isEmpty()) {
             ByteWriter out = new ByteWriter();
             out.bytes(Smile.encode(latest));
             for (Entry entry : entries.values()) {
@@ -219,7 +231,8 @@ public final class DeclaredSessions implements Section {
                 entry.coverage.writeProofTo(out);
                 entry.counts.writeTo(out);
             }
-            items.add(out.toArray());
+            awaitedLegs.writeTo(out);
+items.add(out.toArray());
         }
         return Items.of(items, (item, out) -> out.bytes(item));
     }
@@ -237,6 +250,7 @@ public final class DeclaredSessions implements Section {
             entry.coverage.restoreProof(in);
             entry.counts.restore(in);
         }
-        onRestored.run();
+        awaitedLegs.restore(in);
+onRestored.run();
     }
 }

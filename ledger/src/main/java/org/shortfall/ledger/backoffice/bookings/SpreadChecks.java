@@ -1,0 +1,67 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.OrderSummary;
+import org.shortfall.model.OrderFill;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+/** Compares a source's reports with the form that its sessions declare for spreads. It changes no figure. */
+public final class SpreadChecks {
+    private final Sections state;
+    private final DoubledLegs doubled;
+    private final MissingLegs missing;
+
+    /** Marks a new summary until its details have named its order, so that no repeat is counted. */
+    private final Notes<Boolean> uncounted;
+
+    public SpreadChecks(Sections state) {
+        this.state = state;
+        doubled = new DoubledLegs(state);
+        missing = new MissingLegs(state);
+        uncounted = new Notes<>(state.reports, "uncounted ", _ -> new byte[1], _ -> true);
+    }
+
+    boolean applyTo(String source) {
+        return state.sessions.declared.spreadsOf(source) != null;
+    }
+
+    /** Follows an execution's first sight. Only a drop copy's fill that comes by itself has an order. */
+    void saved(Execution trade, String named) {
+        String form = state.sessions.declared.spreadsOf(trade.id().source());
+        if (form == null || OrderSummary.isTotal(trade)) {
+            return;
+        }
+        String order = named.equals(OrderFill.NO_ORDER) ? "" : named;
+        if (OrderSummary.is(trade)) {
+            uncounted.put(trade.id(), true);
+        } else if (form.equals(Declaration.BOTH)) {
+            missing.addFill(trade, order);
+        } else if (!order.isEmpty()) {
+            doubled.add(trade, order, false);
+        } else if (trade.id().execId().endsWith(ExecutionId.ofLeg("", 1))) {
+            uncounted.put(trade.id(), true);
+        }
+    }
+
+    /** @param first what bears the summary's details: itself, or its first leg */
+    void detailed(Execution first, ReportDetails details) {
+        ExecutionId id = first.id();
+        String order = details.order();
+        if (!details.isOfSummary() || order == null || !applyTo(id.source()) || uncounted.of(id) == null) {
+            return;
+        }
+        uncounted.forget(id);
+        if (OrderSummary.is(first)) {
+            missing.addSummary(first, order, details.legs());
+        } else {
+            new SummaryLegs(state.reports).of(id, SummaryLegs.summaryOf(id.execId())).toList()
+                    .forEach(leg -> doubled.add((Execution) leg.original(), order, true));
+        }
+    }
+
+    public void doubtLegsOf(ExecutionId order) {
+        missing.doubt(order);
+    }
+}
