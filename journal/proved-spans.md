@@ -22,7 +22,7 @@ A shard turns that into one `ProvedSpan` for each session, from the origin's Log
 | Take the Logout's own time as the end of a span | Rejected on paper. A stalled shard or a paused node dates it too late. The last proof is up to a second earlier, so two copies must overlap by that |
 | Begin a span at the first proof | Tried. A copy whose node died at its Logon could then never be stood in for. A Logon numbered 1 begins one at once |
 | Refuse `hours = "none"` without a second copy | Rejected. Nodes with a documented configuration would not start, and two copies with no hours can discard the same report |
-| Flag the time before a session's first Logon | Rejected. Every new session would flag the firm |
+| Flag the time before a session's first Logon | Done only if the session is overdue by then. Otherwise every new session would flag the firm |
 
 ## Cost
 
@@ -33,5 +33,5 @@ The test now has an operator dismiss exactly those two gaps, where the venue did
 
 ## What is left
 
-A report that is queued outside the declared hours, with no hours, or before the first Logon, and is discarded by a reset, leaves no sign.
+A report that is queued outside the declared hours, or before a first Logon that is not overdue, and is discarded by a reset, leaves no sign.
 `ProvedHoursTest` and `UnprovenLogonTest` have these as expected failures, and `VenueRun` does not make them.

@@ -153,11 +153,11 @@ public record FixSession(
                 hours,
                 requireNonNullElse(holidays, List.of()),
                 requireNonNullElse(accounts, List.of()),
- switch (spreadForm().orElse(SpreadForm.LEGS)) {
- case LEGS -> null;
- case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
- case BOTH -> SessionDeclarations.Declaration.BOTH;
- });
+                switch (spreadForm().orElse(SpreadForm.LEGS)) {
+                    case LEGS -> null;
+                    case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
+                    case BOTH -> SessionDeclarations.Declaration.BOTH;
+                });
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */

@@ -1,29 +1,32 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.Times;
-import org.shortfall.model.Side;
-import org.shortfall.model.ExecutionId;
-import org.shortfall.model.Execution;
-import org.shortfall.model.Decimals;
-import org.shortfall.fix.reports.Texts;
-import org.shortfall.fix.reports.Booker;
-import org.shortfall.cluster.FixSession;
-import org.shortfall.client.ClusterDirectory;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.time.Instant;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.client.ClusterDirectory;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.reports.Booker;
+import org.shortfall.fix.reports.Texts;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Side;
+import org.shortfall.model.Times;
+
 /** A venue that does not report spreads as its session declares. A letter stands for each message. */
 class DeclaredSpreadsTest {
     private static final String ACCOUNT = VenueRun.ACCOUNTS.getFirst();
-    private static final String SUMMARY = "55=PAIR|442=3|31=0|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51";
+    private static final String SUMMARY =
+            "55=PAIR|442=3|31=0|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51";
 
     private final Timeline time = new Timeline(1);
     private final SimulatedCluster cluster = new SimulatedCluster(time);
@@ -63,7 +66,9 @@ class DeclaredSpreadsTest {
         declare(spreads);
         book(messages);
         time.pass(VenueRun.PROMISED);
-        assertThat(shard.margin(ACCOUNT).incomplete()).as("%s", shard.margin(ACCOUNT).reasons()).isEqualTo(isFlagged);
+        assertThat(shard.margin(ACCOUNT).incomplete())
+                .as("%s", shard.margin(ACCOUNT).reasons())
+                .isEqualTo(isFlagged);
     }
 
     @ParameterizedTest
@@ -77,7 +82,8 @@ class DeclaredSpreadsTest {
         time.pass(Duration.ofSeconds(3));
         assertThat(shard.margin(ACCOUNT).reasons()).hasSize(1);
         if (isInFile) {
-            ExecutionId id = new ExecutionId("venue", LocalDate.ofInstant(made, ZoneOffset.UTC), "2", ACCOUNT, Side.SELL);
+            ExecutionId id =
+                    new ExecutionId("venue", LocalDate.ofInstant(made, ZoneOffset.UTC), "2", ACCOUNT, Side.SELL);
             shard.save(new Execution(id, "", "OAK", 10, 51 * Decimals.ONE, Times.toNs(made)));
         } else {
             book("2");
@@ -108,20 +114,23 @@ class DeclaredSpreadsTest {
 
     private void book(String messages) {
         String usual = "35=8|37=O|150=F|55=ELM|54=1|32=10|31=50|1=" + ACCOUNT + "|60=" + ModelTrades.TIME.format(made);
-        messages.chars().forEach(letter -> booker.book(List.of(Texts.message(usual, fieldsOf(letter)))).join());
+        messages.chars()
+                .forEach(letter -> booker.book(List.of(Texts.message(usual, fieldsOf(letter))))
+                        .join());
     }
 
     private static String fieldsOf(int letter) {
-        return "17=" + Character.toString(letter) + switch (letter) {
-            case 'S', 'T' -> "|" + SUMMARY;
-            case 'F' -> "|" + SUMMARY.replace("555=2", "555=3") + "|600=ELM|624=1|623=1|637=52";
-            // Legs under the summary's order, then under others, and an outright fill.
-            case '1' -> "";
-            case '2', '4' -> "|55=OAK|54=2|31=51";
-            case '3' -> "|31=52";
-            case 'u' -> "|37=U";
-            case 'v' -> "|37=V|55=OAK|54=2|31=51";
-            default -> "|37=X|32=7";
-        };
+        return "17=" + Character.toString(letter)
+                + switch (letter) {
+                    case 'S', 'T' -> "|" + SUMMARY;
+                    case 'F' -> "|" + SUMMARY.replace("555=2", "555=3") + "|600=ELM|624=1|623=1|637=52";
+                    // Legs under the summary's order, then under others, and an outright fill.
+                    case '1' -> "";
+                    case '2', '4' -> "|55=OAK|54=2|31=51";
+                    case '3' -> "|31=52";
+                    case 'u' -> "|37=U";
+                    case 'v' -> "|37=V|55=OAK|54=2|31=51";
+                    default -> "|37=X|32=7";
+                };
     }
 }

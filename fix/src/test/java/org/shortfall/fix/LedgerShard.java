@@ -80,10 +80,10 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
     }
 
     Version version() {
-return ledger.version();
-}
+        return ledger.version();
+    }
 
-void upgrade() {
+    void upgrade() {
         apply(new Activation(Version.CURRENT));
     }
 

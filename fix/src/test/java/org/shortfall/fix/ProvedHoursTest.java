@@ -90,9 +90,6 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With no hours, it sends just what a venue sends that made no report meanwhile",
-            withExceptions = AssertionError.class)
     void soIsAResetThatDiscardsAReportOfASessionWithNoHours() {
         ModelVenue venue = queueAReportAfterALogout(true, NONE);
         venue.renumber();
@@ -101,13 +98,52 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A session's record begins at its first Logon", withExceptions = AssertionError.class)
     void soIsOneThatDiscardsAReportFromBeforeTheSessionsFirstLogon() {
-        ModelVenue venue = declare(SESSION, true, ALWAYS);
+        discardAReportBeforeTheFirstLogon(ALWAYS, A_WHILE);
+        cluster.dismiss("reset-V");
+        time.pass(A_WHILE);
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A session that has not been missed is new, and its record begins at its first Logon",
+            withExceptions = AssertionError.class)
+    void evenIfTheSessionWasNeverDue() {
+        discardAReportBeforeTheFirstLogon(NONE, A_WHILE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A session has 4 s to log on once it is declared", withExceptions = AssertionError.class)
+    void orHasOnlyJustBeenDeclared() {
+        discardAReportBeforeTheFirstLogon(ALWAYS, Duration.ZERO);
+    }
+
+    private void discardAReportBeforeTheFirstLogon(String hours, Duration away) {
+        ModelVenue venue = declare(SESSION, true, hours);
         trade(venue);
+        time.pass(away);
         venue.renumber();
         logOn(venue, "a1");
         cluster.assertFlagged();
+    }
+
+    @Test
+    void anAbsenceThatWasDismissedDoesNotReturnAtTheFirstLogon() {
+        ModelVenue venue = declare(SESSION, true, ALWAYS);
+        time.pass(A_WHILE);
+        cluster.dismiss("absent-V");
+        time.pass(A_WHILE);
+        logOn(venue, "a1");
+        assertQuietAndExact();
+    }
+
+    @Test
+    void aSessionWithNoHoursIsQuietIfItsSequenceGoesOn() {
+        ModelVenue venue = queueAReportAfterALogout(true, NONE);
+        time.pass(A_WHILE);
+        logOn(venue, "b1");
+        assertQuietAndExact();
     }
 
     @Test

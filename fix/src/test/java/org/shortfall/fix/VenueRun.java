@@ -135,9 +135,9 @@ final class VenueRun implements AutoCloseable {
         hasQueuedEverywhere = false;
     }
 
-    /** False while a report waits that was made outside the declared hours, or before the source's first Logon. */
+    /** False while a report waits that was made before the source's first Logon. */
     boolean isEveryReportDue() {
-        return !hasQueuedEverywhere || (isAlwaysDue && hasEverLoggedOn);
+        return !hasQueuedEverywhere || hasEverLoggedOn;
     }
 
     private long unflagged() {

@@ -16,8 +16,10 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
+import org.shortfall.model.OrderSummary;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionDeclarations.Declaration;
@@ -81,11 +83,31 @@ class DeclaredSessionsTest {
     @Test
     void aVenueThatIsAbsentWithinItsHoursFlagsItsAccountsUntilItHasCaughtUp() {
         declare(session("V", "main", HOURS));
+        visit("V", 1, State.LOGGED_OUT);
         assertThat(gapsAt(OPEN + 4)).isEmpty();
         assertThat(gapsAt(OPEN + 5)).containsExactly("gap absent-V");
         visit("V", 60, State.LOGGED_OUT);
         assertThat(gapsAt(nowS + 4)).isEmpty();
         assertThat(gapsAt(nowS + 1)).containsExactly("gap absent-V");
+    }
+
+    @Test
+    void aFirstLogonCannotShowWhatBecameOfTheHoursThatWereMissed() {
+        declare(session("V", "main", HOURS));
+        gapsAt(OPEN + 5);
+        visit("V", 60, State.LOGGED_ON);
+        assertThat(flagsOf("A")).containsExactly("gap reset-V");
+    }
+
+    @Test
+    void aSummaryStillAwaitsItsLegsAfterARestart() {
+        declare(new Declaration("drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH));
+        Execution summary = OrderSummary.ofSpread(
+                new ExecutionId("drop", LocalDate.EPOCH, "S", "A", Side.BUY), TimeUnit.SECONDS.toNanos(nowS));
+        desk.send(summary);
+        desk.send(new ReportDetails(summary.id(), true, List.of(), false, null, "O", true, null, 2));
+        assertThat(gapsAt(nowS + 3)).isEmpty();
+        assertThat(gapsAt(nowS + 2)).containsExactly("the spreads of order O of source drop (1970-01-01)");
     }
 
     @Test
@@ -100,6 +122,7 @@ class DeclaredSessionsTest {
     @Test
     void theNextDaysLogonDoesNotEndTheGapOfADayThatWasMissed() {
         declare(session("V", "main", HOURS));
+        visit("V", 1, State.LOGGED_OUT);
         gapsAt(DAY + OPEN - 60);
         visit("V", 3660, State.LOGGED_OUT);
         assertThat(flagsOf("A")).containsExactly("gap absent-V");
@@ -139,6 +162,7 @@ class DeclaredSessionsTest {
     @Test
     void anotherCopyStandsInForAnAbsentOne() {
         declare(session("V", "main", HOURS), session("W", "second", HOURS));
+        visit("W", 1, State.LOGGED_OUT);
         gapsAt(OPEN + 60);
         assertThat(flagsOf("A")).containsExactly("gap absent-V", "gap absent-W");
         visit("W", 0, State.LOGGED_ON);

@@ -25,7 +25,8 @@ public record ReportDetails(
 
         @Added(since = Version.V7, dispensable = true) @Nullable
         ReportedFigures subject,
-@Added(since = Version.V7, dispensable = true) int legs)
+
+        @Added(since = Version.V7, dispensable = true) int legs)
         implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
@@ -35,7 +36,7 @@ public record ReportDetails(
     public ReportDetails {
         Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
         charges = List.copyOf(charges);
-Limits.whole("the number of legs", legs, 0, ExecutionId.MOST_LEGS);
+        Limits.whole("the number of legs", legs, 0, ExecutionId.MOST_LEGS);
         Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
     }
 

@@ -20,7 +20,8 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             String copy,
             @Nullable String hours,
             List<String> holidays,
-            List<String> accounts, @Added(since = Version.V7) @Nullable String spreads) {
+            List<String> accounts,
+            @Added(since = Version.V7) @Nullable String spreads) {
         public static final String SUMMARIES = "summaries";
         public static final String BOTH = "both";
 
@@ -32,7 +33,13 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             accounts = List.copyOf(accounts);
         }
 
-        public Declaration(String source, String session, String copy, @Nullable String hours, List<String> holidays, List<String> accounts) {
+        public Declaration(
+                String source,
+                String session,
+                String copy,
+                @Nullable String hours,
+                List<String> holidays,
+                List<String> accounts) {
             this(source, session, copy, hours, holidays, accounts, null);
         }
 
@@ -50,7 +57,10 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
 
     /** Without what this version can't journal. */
     public SessionDeclarations asIn(Version version) {
-        return version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED) ? this : new SessionDeclarations(sessions.stream()
-                .map(it -> new Declaration(it.source, it.session, it.copy, it.hours, it.holidays, it.accounts)).toList());
+        return version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED)
+                ? this
+                : new SessionDeclarations(sessions.stream()
+                        .map(it -> new Declaration(it.source, it.session, it.copy, it.hours, it.holidays, it.accounts))
+                        .toList());
     }
 }

@@ -73,6 +73,6 @@ record Extras(
                 order,
                 isOfSummary,
                 notice instanceof Notice.OrderTotal total ? total.subject() : null,
-notice instanceof Notice.Spread spread ? spread.legsApart() : 0));
+                notice instanceof Notice.Spread spread ? spread.legsApart() : 0));
     }
 }

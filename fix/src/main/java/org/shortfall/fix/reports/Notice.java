@@ -51,7 +51,9 @@ sealed interface Notice {
             String order,
             long timeNs,
             List<Execution> legs,
-            BigDecimal lots, int legsApart, String flaw,
+            BigDecimal lots,
+            int legsApart,
+            String flaw,
             List<String> legAccounts,
             @Nullable Capture capture)
             implements Notice {}

@@ -312,7 +312,8 @@ final class ReportReader {
                     heading.order(),
                     timeNs,
                     legsComeApart ? itself : legs.read(),
-                    requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO), legsComeApart ? legs.countInOwnAccount() : 0,
+                    requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO),
+                    legsComeApart ? legs.countInOwnAccount() : 0,
                     "",
                     List.of(),
                     heading.capture());
@@ -325,7 +326,9 @@ final class ReportReader {
                     heading.order(),
                     timeNs,
                     List.of(),
-                    BigDecimal.ZERO, 0, String.valueOf(e.getMessage()),
+                    BigDecimal.ZERO,
+                    0,
+                    String.valueOf(e.getMessage()),
                     legs.otherAccounts(),
                     null);
         }

@@ -56,8 +56,10 @@ public enum Wording {
     FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     CHARGES("the charges of %s"),
     SPREADS_OF_ORDER("the spreads of order %s of source %s (%s)"),
-    LEGS_ARE_MISSING("fewer fills have come than summary %s has legs: load the rest as executions, and dismiss this if it stays"),
-    MAY_BE_A_LEG("execution %s may have a leg that is booked both from a summary and by itself: bust one, check the session's spreads, and dismiss this"),
+    LEGS_ARE_MISSING(
+            "fewer fills have come than summary %s has legs: load the rest as executions, and dismiss this if it stays"),
+    MAY_BE_A_LEG(
+            "execution %s may have a leg that is booked both from a summary and by itself: bust one, check the session's spreads, and dismiss this"),
     INTEREST_OF("the accrued interest of %s"),
     INTEREST_OF_OTHER_SIZE(
             "it was not stated again for the corrected quantity, %s: send any difference as cash, and dismiss this"),

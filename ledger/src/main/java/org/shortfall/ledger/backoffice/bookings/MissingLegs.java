@@ -1,23 +1,25 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.shortfall.ledger.state.Sections;
-import org.shortfall.ledger.doubts.Wording;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.model.Reason;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
-import java.util.concurrent.TimeUnit;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.Iterator;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Side;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
-import org.shortfall.model.Side;
-import org.shortfall.model.OrderSummary;
-import org.shortfall.model.OrderFill;
-import static java.util.Objects.requireNonNullElseGet;
-import static java.util.Objects.requireNonNullElse;
+
 /**
  * Checks a source that says each leg of a spread comes by itself too. An order needs as many fills as its summaries have legs. Some
  * venues give the legs other OrderIDs, so an order with no fill of its own may count any from about its summary's time.
@@ -34,7 +36,11 @@ final class MissingLegs {
         }
 
         byte[] encode() {
-            return new ByteWriter().signed(surplus).bool(hasOwnFills).string(summary).toArray();
+            return new ByteWriter()
+                    .signed(surplus)
+                    .bool(hasOwnFills)
+                    .string(summary)
+                    .toArray();
         }
 
         static Order decode(byte[] bytes) {
@@ -125,7 +131,13 @@ final class MissingLegs {
                 seconds.put(name, second);
             }
         }
-        save(id, order, new Order(surplus, before.hasOwnFills, OrderSummary.marker(summary, Side.BUY).id().execId()));
+        save(
+                id,
+                order,
+                new Order(
+                        surplus,
+                        before.hasOwnFills,
+                        OrderSummary.marker(summary, Side.BUY).id().execId()));
         if (surplus < 0) {
             state.sessions.awaitLegs(OrderCharges.idOf(id, order));
         }
@@ -146,12 +158,18 @@ final class MissingLegs {
         if (order != null) {
             state.doubts.raise(
                     state.names.accounts().id(id.account()),
-                    StoredReason.of(Reason.Cause.REJECTED_REPORT).withInput(spreadsOf(id)).withDetail(Wording.LEGS_ARE_MISSING, order.summary));
+                    StoredReason.of(Reason.Cause.REJECTED_REPORT)
+                            .withInput(spreadsOf(id))
+                            .withDetail(Wording.LEGS_ARE_MISSING, order.summary));
         }
     }
 
     private static Phrase spreadsOf(ExecutionId order) {
-        return Phrase.of(Wording.SPREADS_OF_ORDER, order.execId().substring(OrderCharges.ORDER.length()), order.source(), order.tradeDate());
+        return Phrase.of(
+                Wording.SPREADS_OF_ORDER,
+                order.execId().substring(OrderCharges.ORDER.length()),
+                order.source(),
+                order.tradeDate());
     }
 
     private Order order(ExecutionId report, String order) {
@@ -159,6 +177,8 @@ final class MissingLegs {
     }
 
     private static ExecutionId secondOf(Execution trade, int offset) {
-        return trade.id().withExecId(Long.toString(TimeUnit.NANOSECONDS.toSeconds(trade.timeNs()) + offset)).onSide(Side.BUY);
+        return trade.id()
+                .withExecId(Long.toString(TimeUnit.NANOSECONDS.toSeconds(trade.timeNs()) + offset))
+                .onSide(Side.BUY);
     }
 }

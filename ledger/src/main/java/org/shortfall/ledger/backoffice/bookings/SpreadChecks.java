@@ -1,12 +1,13 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.shortfall.model.SessionDeclarations.Declaration;
-import org.shortfall.model.ReportDetails;
-import org.shortfall.model.OrderSummary;
-import org.shortfall.model.OrderFill;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.OrderSummary;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.SessionDeclarations.Declaration;
+
 /** Compares a source's reports with the form that its sessions declare for spreads. It changes no figure. */
 public final class SpreadChecks {
     private final Sections state;
@@ -56,7 +57,9 @@ public final class SpreadChecks {
         if (OrderSummary.is(first)) {
             missing.addSummary(first, order, details.legs());
         } else {
-            new SummaryLegs(state.reports).of(id, SummaryLegs.summaryOf(id.execId())).toList()
+            new SummaryLegs(state.reports)
+                    .of(id, SummaryLegs.summaryOf(id.execId()))
+                    .toList()
                     .forEach(leg -> doubled.add((Execution) leg.original(), order, true));
         }
     }

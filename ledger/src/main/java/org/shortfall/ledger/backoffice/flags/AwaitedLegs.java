@@ -1,12 +1,13 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import java.util.function.Consumer;
-import java.util.SequencedMap;
 import java.util.LinkedHashMap;
-import org.shortfall.protocol.Smile;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
-import org.shortfall.model.ExecutionId;
+import org.shortfall.protocol.Smile;
+
 /** The orders whose summaries have come ahead of their legs. That is usual for a moment, so none is flagged at once. */
 public final class AwaitedLegs {
     /** When each began to wait, oldest first. */

@@ -38,13 +38,17 @@ final class Coverage {
     /** Messages were skipped between this time and {@link #sinceNs}, and another copy may yet prove to have brought them. */
     private long skippedFromNs = UNDATED;
 
-    /** Follows each judgement of the session's connections. A span begins at a Logon, and grows only by proofs of the same sequence. */
-    void extend(Session session, long nowNs) {
+    /**
+     * Follows each judgement of the session's connections. A span begins at a Logon, and grows only by proofs of the same sequence.
+     *
+     * @param isOverdue it has been missed within its hours, so even its first Logon ends a break
+     */
+    void extend(Session session, long nowNs, boolean isOverdue) {
         if (state == State.BROKEN) {
             sinceNs = nowNs;
         }
         state = session.hasWholeConnection() ? State.RUNNING : State.LOGGED_OUT;
-        session.wholeOrLoggedOut().forEach(this::extend);
+        session.wholeOrLoggedOut().forEach(connection -> extend(connection, isOverdue));
         // The clock may have stepped back.
         sinceNs = hasBegun() ? Math.min(sinceNs, nowNs) : sinceNs;
         untilNs = Math.min(untilNs, nowNs);
@@ -52,7 +56,7 @@ final class Coverage {
         coveredUntilNs = Math.min(coveredUntilNs, nowNs);
     }
 
-    private void extend(Connection connection) {
+    private void extend(Connection connection, boolean isOverdue) {
         boolean isReset = connection.latest.logonNumber() == 1;
         Origin its = requireNonNullElse(
                 connection.latest.bookmark().origin(),
@@ -65,7 +69,7 @@ final class Coverage {
         }
         if (!hasBegun()) {
             sinceNs = connection.openedNs;
-            settledNs = sinceNs;
+            settledNs = isOverdue ? settledNs : sinceNs;
         } else if (!its.equals(origin) && connection.openedNs > untilNs) {
             skippedFromNs = its.followsSkip() ? savedUntilNs() : skippedFromNs;
             sinceNs = Math.max(sinceNs, connection.openedNs);

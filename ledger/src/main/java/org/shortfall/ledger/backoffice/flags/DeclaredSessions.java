@@ -28,7 +28,7 @@ public final class DeclaredSessions implements Section {
 
     public final AwaitedLegs awaitedLegs = new AwaitedLegs();
 
-private final Gaps gaps;
+    private final Gaps gaps;
     private final Names accountNames;
     private final Runnable onRestored;
     private volatile SessionDeclarations latest = new SessionDeclarations(List.of());
@@ -42,7 +42,7 @@ private final Gaps gaps;
 
     private final Map<String, String> spreadsBySource = new HashMap<>();
 
-DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
+    DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
         this.onRestored = onRestored;
         this.gaps = gaps;
         this.accountNames = accountNames;
@@ -71,7 +71,7 @@ DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
         dropped.values().forEach(entry -> entry.attendance.closeGap());
         otherCopies.clear();
         accountsBySource.clear();
-spreadsBySource.clear();
+        spreadsBySource.clear();
         entries.values().stream()
                 .collect(groupingBy(entry -> entry.declared.source()))
                 .forEach(this::index);
@@ -107,7 +107,8 @@ spreadsBySource.clear();
         return spreadsBySource.isEmpty() ? null : spreadsBySource.get(source);
     }
 
-    boolean isEmpty() { return entries.isEmpty() && awaitedLegs.isEmpty();
+    boolean isEmpty() {
+        return entries.isEmpty() && awaitedLegs.isEmpty();
     }
 
     /** A session that is not declared has no other copy, so nothing needs to be kept for it. */
@@ -121,7 +122,7 @@ spreadsBySource.clear();
         entries.forEach((name, entry) -> {
             Session session = sessions.apply(name);
             if (session != null && needsProof()) {
-                entry.coverage.extend(session, nowNs);
+                entry.coverage.extend(session, nowNs, entry.attendance.isGapOpen());
             } else if (session != null) {
                 entry.coverage.update(session, nowNs);
             }
@@ -232,7 +233,7 @@ spreadsBySource.clear();
                 entry.counts.writeTo(out);
             }
             awaitedLegs.writeTo(out);
-items.add(out.toArray());
+            items.add(out.toArray());
         }
         return Items.of(items, (item, out) -> out.bytes(item));
     }
@@ -251,6 +252,6 @@ items.add(out.toArray());
             entry.counts.restore(in);
         }
         awaitedLegs.restore(in);
-onRestored.run();
+        onRestored.run();
     }
 }
