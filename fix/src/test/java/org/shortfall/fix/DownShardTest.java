@@ -1,39 +1,87 @@
 package org.shortfall.fix;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.shortfall.fix.VenueRun.ACCOUNTS;
-import static org.shortfall.fix.VenueRun.SESSION;
-
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.shortfall.client.Consistency;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.fix.reports.Texts;
+import org.shortfall.fix.reports.Booker;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ClusterDirectory;
 import org.junitpioneer.jupiter.ExpectedToFail;
-
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import static org.assertj.core.api.Assertions.assertThat;
+/** One of two shards answers no look-up. */
+@Timeout(60)
 class DownShardTest {
-    @Test
-    void aFillForItHoldsUpNoLaterReport() {
-        assertThat(holdsUpTheSession("150=F|")).isFalse();
+    private static final String UP = VenueRun.ACCOUNTS.getFirst();
+    private static final String DOWN = VenueRun.ACCOUNTS.getLast();
+
+    private final Timeline time = new Timeline(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(time);
+    private final CompletableFuture<Boolean> isBack = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
+    private Booker booker;
+
+    @AfterEach
+    void close() {
+        booker.stop();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBustForItHoldsUpOnlyItsOwnLaterReports(boolean failsAtOnce) {
+        start(failsAtOnce);
+        book(report(DOWN, "17=1")).join();
+        var first = book(report(DOWN, "17=2|150=H|19=1"), report(UP, "17=3"), report(UP, "17=4|150=0"));
+        var second = book(report(DOWN, "17=5"), report(UP, "17=6|150=G|19=3|32=7"), report(DOWN, "17=7|150=G|19=5|32=3"));
+        assertThat(book(report(UP, "17=8")).join()).containsExactly(Result.SAVED);
+        assertThat(cluster.shardOf(UP).figures(UP)).containsEntry("ELM", 8L);
+        assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
+
+        isBack.complete(true);
+        assertThat(first.join()).containsExactly(Result.SAVED, Result.SAVED, Result.IGNORED);
+        assertThat(second.join()).containsOnly(Result.SAVED);
+        assertThat(cluster.shardOf(DOWN).figures(DOWN)).containsEntry("ELM", 3L);
+        assertThat(cluster.shardOf(DOWN).margin(DOWN).reasons()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No later report is read until the bust's trade has been looked up",
-            withExceptions = AssertionError.class)
-    void norDoesABust() {
-        assertThat(holdsUpTheSession("150=H|19=E0|")).isFalse();
+    @ExpectedToFail(value = "It may repeat any account's trade, so it needs every shard", withExceptions = CompletionException.class)
+    void norDoesAReportThatMayHaveBeenSentBefore() {
+        start(true);
+        var _ = book(report(DOWN, "17=2|150=H|19=1"));
+        assertThat(book(report(UP, "17=3|97=Y")).join()).containsExactly(Result.SAVED);
     }
 
-    private static boolean holdsUpTheSession(String event) {
-        Timeline time = new Timeline(1);
-        try (SimulatedCluster cluster = new SimulatedCluster(time)) {
-            cluster.declare(SESSION);
-            ModelVenue venue = new ModelVenue(time, SESSION, true);
-            SimulatedNode node = cluster.logOn(venue, "a1");
-            cluster.shardOf(ACCOUNTS.getLast()).goDown();
-            String body = "37=O1|17=E1|%s1=%s|54=1|32=1|31=50|55=ELM|60=%s|"
-                    .formatted(event, ACCOUNTS.getLast(), ModelTrades.TIME.format(time.now()));
-            venue.send(new ModelTrades.Report("8", body), false);
-            time.pass(Duration.ofSeconds(5));
-            return node.hasWaitedForADownShard;
-        }
+    private void start(boolean failsAtOnce) {
+        ShortfallClient client = cluster.start("a1", VenueRun.SESSION, new SimulatedNode.Disk(VenueRun.SESSION)).client();
+        InvocationHandler handler = (_, method, args) -> {
+            if (isBack.isDone() || args == null || args.length != 3 || !args[0].equals(2) || !(args[1] instanceof Query.Reported query)) {
+                return method.invoke(client, args);
+            }
+            return failsAtOnce
+                    ? CompletableFuture.failedFuture(new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "it is down"))
+                    : isBack.thenCompose(_ -> client.query(2, query, Consistency.CONFIRMED));
+        };
+        var partly = (ShortfallClient) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, handler);
+        booker = new Booker(VenueRun.SESSION, partly, new ClusterDirectory(client, 1));
+    }
+
+    private CompletableFuture<List<Result>> book(String... messages) {
+        return booker.book(List.of(messages)).thenApply(all -> all.stream().map(Booker.Settled::result).toList());
+    }
+
+    private String report(String account, String fields) {
+        return Texts.message("35=8|37=O|150=F|55=ELM|54=1|32=1|31=50|1=" + account + "|60=" + ModelTrades.TIME.format(time.now()), fields);
     }
 }

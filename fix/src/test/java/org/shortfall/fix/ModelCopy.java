@@ -35,7 +35,7 @@ final class ModelCopy {
     /** A Logon began a new sequence, no shard heard more of it, and the next was past the old numbers. So it may be a third. */
     boolean mayBeFlagged;
 
-    /** It has begun a new sequence after a Logout within its hours, and may have discarded reports for all that the cluster knows. */
+    /** It has begun a sequence after an absence within its hours, and may have discarded reports for all that the cluster knows. */
     boolean hasResetWithinHours;
 
     boolean mayHaveDestroyedReports;
@@ -153,6 +153,7 @@ final class ModelCopy {
             hasQueuedReports = false;
             isRenumbered = false;
             run.onLoggedOn();
+hasResetWithinHours |= loggedOnMs == 0 && run.isOverdueBy(Duration.ofSeconds(4));
             loggedOnMs = time.nowMs();
             time.pass(Duration.ofSeconds(mustBeChecked ? 2 : 0));
         }

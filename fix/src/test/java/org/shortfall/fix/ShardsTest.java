@@ -65,6 +65,26 @@ class ShardsTest {
         }
     }
 
+    @Test
+    void aBustForAShardThatIsDownHoldsUpNoFillForAnother(@TempDir Path folder) throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION), 2);
+                RawVenue venue = new RawVenue(cluster, SESSION, 1, "")) {
+            String up = accountOf(cluster, 1);
+            String down = accountOf(cluster, 2);
+            venue.send(2, "8", RawVenue.fill(down, "1"));
+            venue.awaitSaved(3);
+            List<String> returning = List.of("a2", "b2", "c2");
+            returning.forEach(name -> cluster.nodes.remove(name).close());
+            venue.send(4, "8", RawVenue.fill(down, "2").replace("150=F", "150=H|19=1"));
+            venue.send(5, "8", RawVenue.fill(up, "3"));
+            FixCluster.await(() -> cluster.margin(up).equity().signum() > 0);
+
+            returning.forEach(name -> cluster.nodes.put(name, Node.start(cluster.folder, name)));
+            venue.awaitSaved(6);
+            assertThat(cluster.margin(down).equity()).isZero();
+        }
+    }
+
     private static String accountOf(FixCluster cluster, int shard) {
         String account = IntStream.range(0, 99)
                 .mapToObj(number -> "A" + number)

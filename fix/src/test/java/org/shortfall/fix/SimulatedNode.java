@@ -57,9 +57,6 @@ final class SimulatedNode implements Scheduler {
     }
 
     final NodeConfig config;
-    /** Whether a look-up has held up the session until a shard was back. */
-    volatile boolean hasWaitedForADownShard;
-
     final Disk disk;
     final DropCopy dropCopy;
     private final Timeline time;
@@ -206,7 +203,7 @@ final class SimulatedNode implements Scheduler {
             return completedFuture(new Seen<>(shard.answer(query), TOKEN));
         }
         if (!(query instanceof Query.SessionCopies)) {
-            hasWaitedForADownShard |= shard.isDown();
+            
             shard.comeBack();
         }
         CompletableFuture<Seen<?>> answer = new CompletableFuture<>();

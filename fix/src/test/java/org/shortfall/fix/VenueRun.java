@@ -135,9 +135,14 @@ final class VenueRun implements AutoCloseable {
         hasQueuedEverywhere = false;
     }
 
-    /** False while a report waits that was made before the source's first Logon. */
+    /** False while a report waits that was made before the source's first Logon, unless that is overdue. */
     boolean isEveryReportDue() {
-        return !hasQueuedEverywhere || hasEverLoggedOn;
+        return !hasQueuedEverywhere || hasEverLoggedOn || isOverdueBy(PROMISED);
+    }
+
+    /** For a session that has never logged on. */
+    boolean isOverdueBy(Duration wait) {
+        return isAlwaysDue && time.nowMs() >= wait.toMillis();
     }
 
     private long unflagged() {

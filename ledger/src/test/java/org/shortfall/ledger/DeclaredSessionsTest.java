@@ -63,7 +63,7 @@ class DeclaredSessionsTest {
         return desk.rig.margin(account).reasons().stream().map(Reason::input).toList();
     }
 
-    /** The session logs on now, stays caught up for so long, and then ends in this way. */
+    /** The session logs on now with its next number, stays caught up for so long, and then ends in this way. */
     private void visit(String session, long seconds, State end) {
         long id = ++connections;
         long spanNs = TimeUnit.SECONDS.toNanos(seconds);
@@ -76,7 +76,7 @@ class DeclaredSessionsTest {
 
     private void report(String session, long id, long serial, State state, SessionProgress.@Nullable Timing timing) {
         desk.send(new SessionProgress(
-                "drop", session, "a1", id, serial, state, SessionBookmark.START, List.of(), timing, 1));
+                "drop", session, "a1", id, serial, state, SessionBookmark.START, List.of(), timing, (int) id));
         gapsAt(nowS);
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.fix.reports;
 
+import java.util.stream.Stream;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,20 @@ record Meaning(
 
     boolean reportsNoTrade() {
         return notices.isEmpty() && refusal.isEmpty();
+    }
+
+    /** Those whose earlier reports it depends on. Empty if that may be any account's. */
+    Stream<String> accounts() {
+        if (!refs.isEmpty() || extras.stream().anyMatch(Extras::isPossResend)) {
+            return Stream.empty();
+        }
+        return Stream.concat(doubts.stream().map(UnbookedReport::account), notices.stream().map(notice -> switch (notice) {
+            case Notice.Traded it -> it.execution().account();
+            case Notice.Spread it -> it.id().account();
+            case Notice.OrderTotal it -> it.summary().account();
+            case Notice.Amended it -> it.target().id().account();
+            case Notice.SpreadAmended it -> it.target().id().account();
+        }));
     }
 
     /** What to journal for a doubt that it leaves. */

@@ -1,5 +1,8 @@
 package org.shortfall.fix.reports;
 
+import org.shortfall.model.Input;
+import java.util.function.ToIntFunction;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -60,6 +63,25 @@ final class ReadBatch {
         return parts.stream()
                 .flatMap(part -> part instanceof Others others ? others.meanings.stream() : Stream.empty())
                 .toList();
+    }
+
+    /** By message, the shard that it concerns, or zero if it reports no trade. Empty if one may concern several. */
+    Optional<int[]> shards(ToIntFunction<String> shardOf) {
+        int[] shards = new int[messages.size()];
+        for (Part part : parts) {
+            for (int row = 0; row < part.indexes().size(); row++) {
+                Stream<String> accounts = switch (part) {
+                    case Fills fills -> Stream.of(((Input.ForAccount) fills.rows.get(row)).account());
+                    case Others others -> others.meanings.get(row).accounts();
+                };
+                int[] own = accounts.mapToInt(shardOf).distinct().toArray();
+                if (own.length != 1) {
+                    return Optional.empty();
+                }
+                shards[part.indexes().getInt(row)] = own[0];
+            }
+        }
+        return Optional.of(shards);
     }
 
     boolean hasOthers() {

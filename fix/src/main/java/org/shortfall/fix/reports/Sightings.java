@@ -1,5 +1,8 @@
 package org.shortfall.fix.reports;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +31,21 @@ final class Sightings {
     /** Even with the longest names, the question and its answer then fit in a message. */
     private static final int MOST_IN_QUERY = 2048;
 
+    /** Longer than an election, and short enough that the session's other fills are saved before they count as late. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** A shard has not answered in time, and nothing has been planned. */
+    static final class Unanswered extends CompletionException {
+        private static final long serialVersionUID = 1;
+
+        final int shard;
+
+        Unanswered(int shard) {
+            super("shard " + shard + " has not answered a look-up");
+            this.shard = shard;
+        }
+    }
+
     private final ShortfallClient client;
     private final Unsaved unsaved;
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
@@ -45,8 +63,12 @@ final class Sightings {
         return unsaved.find(id);
     }
 
-    /** Looks them all up at once, for the rest of this batch. */
-    void fetch(Collection<ExecutionId> ids) {
+    /**
+     * Looks them all up at once, for the rest of this batch.
+     *
+     * @param mayGiveUp it may throw {@link Unanswered}
+     */
+    void fetch(Collection<ExecutionId> ids, boolean mayGiveUp) {
         // In this order, a report that is acknowledged meanwhile is found in one place or the other.
         for (ExecutionId id : ids) {
             onItsWay(id).ifPresent(report -> known.put(id, Optional.of(sighting(id, report))));
@@ -59,10 +81,15 @@ final class Sightings {
                 .stream()
                 .flatMap(shard -> shard.getValue().stream()
                         .gather(Gatherers.windowFixed(MOST_IN_QUERY))
-                        .map(some -> client.query(shard.getKey(), new Query.Reported(some), Consistency.CONFIRMED)))
+                        .map(some -> ask(shard.getKey(), some, mayGiveUp)))
                 .toList();
-        calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
+        calls.forEach(call -> call.join().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
+    }
+
+    private CompletableFuture<List<Sighting>> ask(int shard, List<ExecutionId> ids, boolean mayGiveUp) {
+        CompletableFuture<List<Sighting>> answer = client.query(shard, new Query.Reported(ids), Consistency.CONFIRMED).thenApply(seen -> seen.value().sightings());
+        return mayGiveUp ? answer.orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS).exceptionallyCompose(_ -> CompletableFuture.failedFuture(new Unanswered(shard))) : answer;
     }
 
     /** Returns once every shard has it. One from before version 5 refuses it. */
@@ -91,7 +118,7 @@ final class Sightings {
 
     /** Those that were seen, in the order given. */
     List<Sighting> among(List<ExecutionId> ids) {
-        fetch(ids);
+        fetch(ids, false);
         return ids.stream()
                 .flatMap(id -> known.getOrDefault(id, Optional.empty()).stream())
                 .toList();

@@ -36,7 +36,7 @@ class SightingsTest {
                 .mapToObj(number -> new ExecutionId("venue", LocalDate.EPOCH, "E" + number, "A", Side.BUY))
                 .toList();
 
-        new Sightings(client, new Unsaved()).fetch(ids);
+        new Sightings(client, new Unsaved()).fetch(ids, false);
 
         assertThat(asked.stream().mapToInt(List::size).max().orElseThrow()).isLessThanOrEqualTo(2048);
         assertThat(asked.stream().flatMap(List::stream).toList()).isEqualTo(ids);
