@@ -80,6 +80,11 @@ final class Coverage {
         untilNs = Math.max(untilNs, connection.aliveNs);
     }
 
+    /** Whether the connection is of the sequence that is spanned, or none is yet. */
+    boolean mayGoOnWith(Connection connection) {
+        return !hasBegun() || origin.equals(connection.latest.bookmark().origin());
+    }
+
     boolean hasBegun() {
         return sinceNs != UNDATED;
     }
