@@ -91,6 +91,14 @@ class DeclaredSpreadsTest {
         assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, REJECTED", "0, REJECTED", "-51, SAVED"})
+    void aLegCostsNothingOnlyIfTheNetPriceBearsThatOut(String net, Result result) {
+        declare("summaries");
+        assertThat(bookOne(fieldsOf('S').replace("637=50", "637=0").replace("31=0", "31=" + net)))
+                .isEqualTo(result);
+    }
+
     @Test
     void aSummaryFromBeforeTheDeclarationMayBeSentAgain() {
         FixSession session = start("both");
@@ -113,10 +121,15 @@ class DeclaredSpreadsTest {
     }
 
     private void book(String messages) {
+        messages.chars().forEach(letter -> bookOne(fieldsOf(letter)));
+    }
+
+    private Result bookOne(String fields) {
         String usual = "35=8|37=O|150=F|55=ELM|54=1|32=10|31=50|1=" + ACCOUNT + "|60=" + ModelTrades.TIME.format(made);
-        messages.chars()
-                .forEach(letter -> booker.book(List.of(Texts.message(usual, fieldsOf(letter))))
-                        .join());
+        return booker.book(List.of(Texts.message(usual, fields)))
+                .join()
+                .getFirst()
+                .result();
     }
 
     private static String fieldsOf(int letter) {

@@ -1,25 +1,27 @@
 package org.shortfall.fix;
 
-import org.shortfall.client.Consistency;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.fix.reports.Texts;
-import org.shortfall.fix.reports.Booker;
-import org.shortfall.client.ShortfallException;
-import org.shortfall.client.ShortfallClient;
-import org.shortfall.client.ClusterDirectory;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.client.ClusterDirectory;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.fix.reports.Booker;
+import org.shortfall.fix.reports.Texts;
+import org.shortfall.protocol.service.Query;
+
 /** One of two shards answers no look-up. */
 @Timeout(60)
 class DownShardTest {
@@ -43,7 +45,8 @@ class DownShardTest {
         start(failsAtOnce);
         book(report(DOWN, "17=1")).join();
         var first = book(report(DOWN, "17=2|150=H|19=1"), report(UP, "17=3"), report(UP, "17=4|150=0"));
-        var second = book(report(DOWN, "17=5"), report(UP, "17=6|150=G|19=3|32=7"), report(DOWN, "17=7|150=G|19=5|32=3"));
+        var second =
+                book(report(DOWN, "17=5"), report(UP, "17=6|150=G|19=3|32=7"), report(DOWN, "17=7|150=G|19=5|32=3"));
         assertThat(book(report(UP, "17=8")).join()).containsExactly(Result.SAVED);
         assertThat(cluster.shardOf(UP).figures(UP)).containsEntry("ELM", 8L);
         assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
@@ -56,7 +59,9 @@ class DownShardTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It may repeat any account's trade, so it needs every shard", withExceptions = CompletionException.class)
+    @ExpectedToFail(
+            value = "It may repeat any account's trade, so it needs every shard",
+            withExceptions = CompletionException.class)
     void norDoesAReportThatMayHaveBeenSentBefore() {
         start(true);
         var _ = book(report(DOWN, "17=2|150=H|19=1"));
@@ -64,24 +69,34 @@ class DownShardTest {
     }
 
     private void start(boolean failsAtOnce) {
-        ShortfallClient client = cluster.start("a1", VenueRun.SESSION, new SimulatedNode.Disk(VenueRun.SESSION)).client();
+        ShortfallClient client = cluster.start("a1", VenueRun.SESSION, new SimulatedNode.Disk(VenueRun.SESSION))
+                .client();
         InvocationHandler handler = (_, method, args) -> {
-            if (isBack.isDone() || args == null || args.length != 3 || !args[0].equals(2) || !(args[1] instanceof Query.Reported query)) {
+            if (isBack.isDone()
+                    || args == null
+                    || args.length != 3
+                    || !args[0].equals(2)
+                    || !(args[1] instanceof Query.Reported query)) {
                 return method.invoke(client, args);
             }
             return failsAtOnce
-                    ? CompletableFuture.failedFuture(new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "it is down"))
+                    ? CompletableFuture.failedFuture(
+                            new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "it is down"))
                     : isBack.thenCompose(_ -> client.query(2, query, Consistency.CONFIRMED));
         };
-        var partly = (ShortfallClient) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, handler);
+        var partly = (ShortfallClient)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, handler);
         booker = new Booker(VenueRun.SESSION, partly, new ClusterDirectory(client, 1));
     }
 
     private CompletableFuture<List<Result>> book(String... messages) {
-        return booker.book(List.of(messages)).thenApply(all -> all.stream().map(Booker.Settled::result).toList());
+        return booker.book(List.of(messages))
+                .thenApply(all -> all.stream().map(Booker.Settled::result).toList());
     }
 
     private String report(String account, String fields) {
-        return Texts.message("35=8|37=O|150=F|55=ELM|54=1|32=1|31=50|1=" + account + "|60=" + ModelTrades.TIME.format(time.now()), fields);
+        return Texts.message(
+                "35=8|37=O|150=F|55=ELM|54=1|32=1|31=50|1=" + account + "|60=" + ModelTrades.TIME.format(time.now()),
+                fields);
     }
 }

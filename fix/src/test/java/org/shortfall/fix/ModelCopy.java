@@ -153,7 +153,7 @@ final class ModelCopy {
             hasQueuedReports = false;
             isRenumbered = false;
             run.onLoggedOn();
-hasResetWithinHours |= loggedOnMs == 0 && run.isOverdueBy(Duration.ofSeconds(4));
+            hasResetWithinHours |= loggedOnMs == 0 && run.isOverdueBy(Duration.ofSeconds(4));
             loggedOnMs = time.nowMs();
             time.pass(Duration.ofSeconds(mustBeChecked ? 2 : 0));
         }

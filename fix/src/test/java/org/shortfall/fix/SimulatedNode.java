@@ -203,7 +203,7 @@ final class SimulatedNode implements Scheduler {
             return completedFuture(new Seen<>(shard.answer(query), TOKEN));
         }
         if (!(query instanceof Query.SessionCopies)) {
-            
+
             shard.comeBack();
         }
         CompletableFuture<Seen<?>> answer = new CompletableFuture<>();

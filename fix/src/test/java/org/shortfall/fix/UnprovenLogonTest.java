@@ -177,10 +177,10 @@ class UnprovenLogonTest {
 
     @Test
     void aNewSequenceThatReachesTheOldNumberAfterALogoutAndResendsNothingIsALoss() {
-assertFlaggedIfANewSequenceReachesTheOldNumber();
-}
+        assertFlaggedIfANewSequenceReachesTheOldNumber();
+    }
 
-private void assertFlaggedIfANewSequenceReachesTheOldNumber() {
+    private void assertFlaggedIfANewSequenceReachesTheOldNumber() {
         int next = logOutWhenIdle();
         venue.renumber();
         trade(next - 1);

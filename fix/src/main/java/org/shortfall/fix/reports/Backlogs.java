@@ -1,20 +1,20 @@
 package org.shortfall.fix.reports;
 
-import java.util.Set;
-import java.util.function.IntConsumer;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayDeque;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
 /**
  * The messages that wait for a shard which has not answered a look-up. What a report means depends on the earlier ones of its
  * account, so all of that shard's wait in order, while other shards' pass. Safe on any thread.
@@ -84,7 +84,9 @@ final class Backlogs implements AutoCloseable {
         if (messages.isEmpty()) {
             byShard.remove(shard);
         }
-        return Stream.generate(messages::remove).limit(Math.min(messages.size(), MOST_IN_BATCH)).toList();
+        return Stream.generate(messages::remove)
+                .limit(Math.min(messages.size(), MOST_IN_BATCH))
+                .toList();
     }
 
     /** It asks first, because a look-up that waits holds up the other shards' messages. */
@@ -92,12 +94,12 @@ final class Backlogs implements AutoCloseable {
         CompletableFuture<List<Booker.Settled>> booked;
         try {
             if (!isAnswering.get()) {
-ask.accept(shard);
-isAnswering.set(true);
-}
-booked = book.apply(batch.stream().map(Waiting::message).toList());
+                ask.accept(shard);
+                isAnswering.set(true);
+            }
+            booked = book.apply(batch.stream().map(Waiting::message).toList());
         } catch (CompletionException lookUpFailed) {
-isAnswering.set(false);
+            isAnswering.set(false);
             return false;
         } catch (RuntimeException e) {
             booked = CompletableFuture.failedFuture(e);

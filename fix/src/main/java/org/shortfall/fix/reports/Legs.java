@@ -33,6 +33,10 @@ record Legs(Heading heading, Securities securities) {
         }
         // A bust finds its legs by their numbers, so it need not show their sides.
         boolean isBust = heading.event() == Event.BUST;
+        if (!isBust && lacksAPrice(legs)) {
+            throw new InvalidInputException(
+                    "a leg's " + Field.LEG_LAST_PX + " is zero, and the others don't add up to " + Field.LAST_PX);
+        }
         boolean reversed = !isBust && areReversed(legs);
         List<Execution> fills = new ArrayList<>();
         for (Tags leg : legs) {
@@ -155,17 +159,40 @@ record Legs(Heading heading, Securities securities) {
         if (Heading.side(heading.own(), Field.SIDE) == Side.BUY) {
             return false;
         }
-        BigDecimal paid = BigDecimal.ZERO;
-        for (Tags leg : legs) {
-            BigDecimal cost = size(leg).multiply(leg.number(Field.LEG_LAST_PX));
-            paid = Heading.side(leg, Field.LEG_SIDE) == Side.BUY ? paid.add(cost) : paid.subtract(cost);
-        }
-        BigDecimal whole =
-                heading.report().number(Field.LAST_PX).multiply(heading.report().number(Field.LAST_QTY));
+        BigDecimal paid = costOf(legs);
+        BigDecimal whole = netCost();
         if (whole.signum() == 0 || paid.abs().compareTo(whole.abs()) != 0) {
             throw new InvalidInputException("the legs' prices don't show whether " + Field.LEG_SIDE
                     + " is as traded or as defined, in a spread that is sold");
         }
         return paid.signum() == whole.signum();
+    }
+
+    /** Senders that fill every field give a price that they don't know as zero. */
+    private boolean lacksAPrice(List<Tags> legs) {
+        if (legs.stream()
+                .allMatch(leg -> leg.states(Field.LEG_LAST_PX) || size(leg).signum() == 0)) {
+            return false;
+        }
+        return costOf(legs)
+                        .abs()
+                        .compareTo(
+                                heading.report().states(Field.LAST_PX)
+                                        ? netCost().abs()
+                                        : BigDecimal.ZERO)
+                != 0;
+    }
+
+    private BigDecimal costOf(List<Tags> legs) {
+        BigDecimal paid = BigDecimal.ZERO;
+        for (Tags leg : legs) {
+            BigDecimal cost = size(leg).multiply(leg.number(Field.LEG_LAST_PX));
+            paid = Heading.side(leg, Field.LEG_SIDE) == Side.BUY ? paid.add(cost) : paid.subtract(cost);
+        }
+        return paid;
+    }
+
+    private BigDecimal netCost() {
+        return heading.report().number(Field.LAST_PX).multiply(heading.report().number(Field.LAST_QTY));
     }
 }

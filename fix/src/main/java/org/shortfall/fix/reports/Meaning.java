@@ -1,9 +1,9 @@
 package org.shortfall.fix.reports;
 
-import java.util.stream.Stream;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -54,13 +54,14 @@ record Meaning(
         if (!refs.isEmpty() || extras.stream().anyMatch(Extras::isPossResend)) {
             return Stream.empty();
         }
-        return Stream.concat(doubts.stream().map(UnbookedReport::account), notices.stream().map(notice -> switch (notice) {
-            case Notice.Traded it -> it.execution().account();
-            case Notice.Spread it -> it.id().account();
-            case Notice.OrderTotal it -> it.summary().account();
-            case Notice.Amended it -> it.target().id().account();
-            case Notice.SpreadAmended it -> it.target().id().account();
-        }));
+        return Stream.concat(
+                doubts.stream().map(UnbookedReport::account), notices.stream().map(notice -> switch (notice) {
+                    case Notice.Traded it -> it.execution().account();
+                    case Notice.Spread it -> it.id().account();
+                    case Notice.OrderTotal it -> it.summary().account();
+                    case Notice.Amended it -> it.target().id().account();
+                    case Notice.SpreadAmended it -> it.target().id().account();
+                }));
     }
 
     /** What to journal for a doubt that it leaves. */

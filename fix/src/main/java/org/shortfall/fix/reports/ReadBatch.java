@@ -1,13 +1,13 @@
 package org.shortfall.fix.reports;
 
-import org.shortfall.model.Input;
-import java.util.function.ToIntFunction;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.client.TradeColumns;
+import org.shortfall.model.Input;
 
 /** A batch's messages as they were read, in order. Those that report no trade are left out. */
 final class ReadBatch {

@@ -1,7 +1,5 @@
 package org.shortfall.fix.reports;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.shortfall.client.Consistency;
@@ -88,8 +88,12 @@ final class Sightings {
     }
 
     private CompletableFuture<List<Sighting>> ask(int shard, List<ExecutionId> ids, boolean mayGiveUp) {
-        CompletableFuture<List<Sighting>> answer = client.query(shard, new Query.Reported(ids), Consistency.CONFIRMED).thenApply(seen -> seen.value().sightings());
-        return mayGiveUp ? answer.orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS).exceptionallyCompose(_ -> CompletableFuture.failedFuture(new Unanswered(shard))) : answer;
+        CompletableFuture<List<Sighting>> answer = client.query(shard, new Query.Reported(ids), Consistency.CONFIRMED)
+                .thenApply(seen -> seen.value().sightings());
+        return mayGiveUp
+                ? answer.orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(new Unanswered(shard)))
+                : answer;
     }
 
     /** Returns once every shard has it. One from before version 5 refuses it. */

@@ -64,7 +64,8 @@ public enum Wording {
     INTEREST_OF_OTHER_SIZE(
             "it was not stated again for the corrected quantity, %s: send any difference as cash, and dismiss this"),
     CHARGED_OTHERWISE("its %s was stated before, and not as %s: send any difference as cash, and dismiss this"),
-    CHARGED_IN_OTHER_FORM("its %s, %s, is booked from the spread's other form: send any difference as cash, and dismiss this"),
+    CHARGED_IN_OTHER_FORM(
+            "its %s, %s, is booked from the spread's other form: send any difference as cash, and dismiss this"),
     CHARGES_OF_ORDER("the charges of order %s of source %s (%s)"),
     PARTLY_BUSTED("a summary stated them for all its legs, and only some of those are busted: see execution %s"),
     CHARGED_IN_NO_CURRENCY("its %s, %s, is in no defined currency"),
@@ -83,9 +84,11 @@ public enum Wording {
     CHARGED_ON_ANOTHER_DATE(
             "they may repeat charges that were booked on another date, or before the upgrade: send any difference as cash, and dismiss this"),
     BUSTED("the bust of %s"),
-    LEG_BUSTED("the fill may be part of a spread or an order whose total charges are still booked: send any difference as cash, and dismiss this"),
+    LEG_BUSTED(
+            "the fill may be part of a spread or an order whose total charges are still booked: send any difference as cash, and dismiss this"),
     LEGS("the legs of %s"),
-    LEGS_NOT_AMENDED("the summary is busted or corrected, and its legs are not: load their busts or corrections, and dismiss this if it stays"),
+    LEGS_NOT_AMENDED(
+            "the summary is busted or corrected, and its legs are not: load their busts or corrections, and dismiss this if it stays"),
     ROW_OF_A_SUMMARY("it has the ExecID of a spread's summary, whose legs are booked under their own"),
     UNDER_OTHER_SOURCE("source %s has the same ExecID and figures"),
     OTHERWISE_PADDED("execution %s has the same ExecID but for leading zeros"),

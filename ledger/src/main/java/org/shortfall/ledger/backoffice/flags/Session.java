@@ -205,7 +205,7 @@ final class Session {
     /** While another copy stands in for the session, the judgement waits until that copy has passed the Logon or has failed too. */
     private void beginAnew(Connection renumbered, Coverage coverage, long nowNs) {
         boolean isOlder = isHeardOfLate(renumbered);
-if (isOlder) {
+        if (isOlder) {
             all(Connection::isWhole).forEach(each -> each.standing = Standing.UNPROVEN);
         } else if (coverage.coveredUntilNs() >= renumbered.openedNs) {
             all(Connection::isWhole).forEach(each -> each.close(Standing.CLOSED));
@@ -216,9 +216,9 @@ if (isOlder) {
             coverage.settle(nowNs);
         }
         renumbered.standing = Standing.WHOLE;
-if (!isOlder || !coverage.mayGoOnWith(renumbered)) {
-coverage.interrupt();
-}
+        if (!isOlder || !coverage.mayGoOnWith(renumbered)) {
+            coverage.interrupt();
+        }
     }
 
     /** Whether it began no new sequence, but is older than the connections that a stalled shard heard of first and took for the oldest. */
