@@ -44,4 +44,16 @@ A flag for long-dated short puts in the money was the plan. A copy of the model 
 The error passes the model's tolerance of 25 at six months, and out of the money. So a flag by age and moneyness would hide much of it.
 `EarlyExercise` takes half of what exercising could earn until the expiry, times the option's delta after the stress move, and flags if that passes the tolerance.
 Of 5,000 random calls and puts, with rates of up to 6% and yields of up to 4%, none that was left unflagged was charged over 25 less than by the tree. About a third were flagged.
+
+That bound ignores what exercising gives up, so it flagged calls on stocks that yield less than the interest rate. A flag now also needs 0.6 of the expected net earnings to pass the tolerance.
+The table is of 40,000 random options, with moves of 4% to 40%, rates of up to 8% and yields of up to 6%. The ordinary ones have a move of 15%, a rate of 3.5% to 5.5%, a yield of up to 3.5% and up to a year to run.
+
+| Rule | Flagged | Missed | Of 1,122 ordinary puts | Of 1,165 ordinary calls |
+|---|---|---|---|---|
+| The tree itself | 3,122 | 0 | 72 | 1 |
+| The bound alone | 15,653 | 0 | 389 | 260 |
+| Also 0.6 of the net earnings | 10,434 | 0 | 345 | 33 |
+| Also 0.5 of them | 9,741 | 1 | 324 | 24 |
+
+Taking off a part of the earnings at the present price gained little more. A tree in the flag itself was not tried, as an option is anchored again whenever its stock moves by 0.15%.
 With no stated rate nothing is flagged. Only an approximation of early exercise, in both the scalar and the vector pricer, would spare a firm the vectors.

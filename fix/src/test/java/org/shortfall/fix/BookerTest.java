@@ -803,6 +803,19 @@ class BookerTest extends BookerFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A name that is not defined may be a product's code, so it is not compared",
+            withExceptions = AssertionError.class)
+    void soMustOneWhoseLegsAreNotDefined() {
+        declare("summaries");
+        book(report("17=S|442=3|" + LEGS));
+
+        book(report("17=B|150=H|19=S|442=3|555=2|600=UNLISTED|600=UNHEARD"));
+
+        assertThat(cluster.margin(account).incomplete()).isTrue();
+    }
+
+    @Test
     void aWrappedBustNamesItsTradeByTheEndOfItsExecId() {
         String future = "55=ES|107=ESH7|167=FUT|150=2|";
         assertThat(book(

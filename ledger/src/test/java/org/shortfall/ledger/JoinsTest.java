@@ -164,6 +164,19 @@ class JoinsTest {
     }
 
     @Test
+    void aMergerOfTwoEstablishedStocksNeedsNoType() {
+        long mergedS = 30 * 86_400;
+        firm.stocks(100, "OLD");
+        firm.stocks(50, "NEW");
+        desk.fill("A", "OLD", 10, "100", 900);
+        desk.clock(mergedS + 10);
+
+        firm.save(split(1, "OLD", 2, 1, mergedS), new SymbolChange("OLD", "NEW"));
+
+        firm.assertUnflagged("A", "NEW", 20, -1000);
+    }
+
+    @Test
     void aRenameOntoANameThatIsNewerThanASplitNeedsItsType() {
         firm.stocks(100, "OLD");
         firm.stocks(50, "NEW");

@@ -312,23 +312,56 @@ class ModelFitsTheMarkTest {
                     random.nextDouble(0.15, 0.8),
                     random.nextInt(7) / 100.0,
                     random.nextInt(5) / 100.0);
-            PortfolioDesk market = new PortfolioDesk(
-                    STOCK + " interest_rate=" + tree.rate + " yield=" + tree.yield,
-                    String.format(
-                            Locale.ROOT,
-                            "P kind=%s underlying=X strike=%d expiry=%s price=%.4f",
-                            tree.sign > 0 ? "call" : "put",
-                            tree.strike,
-                            LocalDate.parse(TODAY).plusDays(tree.days),
-                            Math.max(0.01, tree.valueAt(100))));
+            PortfolioDesk market = tree.market();
             String seller = market.open("portfolio", "P=-1");
             if (!market.margin(seller).incomplete()) {
                 quiet++;
-                double loss = 100 * (tree.valueAt(100 + 15 * tree.sign) - tree.valueAt(100));
-                assertThat(market.requirement(seller)).as("%s", tree).isGreaterThan(loss - 25);
+                assertThat(market.requirement(seller)).as("%s", tree).isGreaterThan(tree.sellersLoss() - 25);
             }
         }
         assertThat(quiet).isGreaterThan(CASES / 2);
+    }
+
+    @Test
+    void aCallWhoseStrikeEarnsMoreThanItsStockYieldsIsNotFlagged() {
+        assertQuietAndLikeItsTree(new Tree(1, 100, 180, 0.25, 0.045, 0.015));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "early exercise is judged by a bound, and is not priced",
+            withExceptions = AssertionError.class)
+    void norIsAPutThatTheModelChargesRightly() {
+        assertQuietAndLikeItsTree(new Tree(-1, 100, 180, 0.2, 0.045, 0));
+    }
+
+    private static void assertQuietAndLikeItsTree(Tree tree) {
+        PortfolioDesk market = tree.market();
+        String seller = market.open("portfolio", "P=-1");
+
+        assertThat(market.requirement(seller)).isCloseTo(tree.sellersLoss(), within(25.0));
+        assertThat(new FeedDesk(market).doubts(seller)).isEmpty();
+    }
+
+    /** The mark is that of a volatility of 7%. */
+    @Test
+    @ExpectedToFail(
+            value = "a mark that implies a very low volatility looks like one with wrong rates",
+            withExceptions = AssertionError.class)
+    void aCalmOptionDoesNotContradictTrueRates() {
+        assertThat(doubtsOfACalmOption("")).isEmpty();
+    }
+
+    @Test
+    void norDoesOneThatStatesItsVolatility() {
+        assertThat(doubtsOfACalmOption(" volatility=0.07")).isEmpty();
+    }
+
+    private static List<Reason.Cause> doubtsOfACalmOption(String more) {
+        PortfolioDesk market = new PortfolioDesk(
+                "X kind=index price=100 interest_rate=0.03 yield=0.03",
+                "C kind=call underlying=X strike=98.5 expiry=2027-08-18 settles=pm price=2.8" + more);
+        return new FeedDesk(market).doubts(market.open("portfolio", "C=-1"));
     }
 
     @Test
@@ -356,6 +389,22 @@ class ModelFitsTheMarkTest {
     /** Cox, Ross and Rubinstein's, for an American call if the sign is positive, or else a put. */
     private record Tree(int sign, int strike, int days, double volatility, double rate, double yield) {
         private static final int STEPS = 150;
+
+        PortfolioDesk market() {
+            return new PortfolioDesk(
+                    STOCK + " interest_rate=" + rate + " yield=" + yield,
+                    String.format(
+                            Locale.ROOT,
+                            "P kind=%s underlying=X strike=%d expiry=%s price=%.4f",
+                            sign > 0 ? "call" : "put",
+                            strike,
+                            LocalDate.parse(TODAY).plusDays(days),
+                            Math.max(0.01, valueAt(100))));
+        }
+
+        double sellersLoss() {
+            return 100 * (valueAt(100 + 15 * sign) - valueAt(100));
+        }
 
         double valueAt(double price) {
             double years = days / 365.0 / STEPS;

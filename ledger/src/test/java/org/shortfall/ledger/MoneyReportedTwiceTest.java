@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -209,6 +210,21 @@ class MoneyReportedTwiceTest {
         assertThat(causes()).contains(DIVIDEND_IN_OPENING);
         assertThat(reconcile(50, 0)).isEqualByComparingTo(earned);
         assertThat(reconcile(100, earned.longValue())).isEqualByComparingTo(earned);
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
+    void theFlagCanThenBeDismissedBeforeThePayDate() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 0, 100);
+        sendAndDismiss(30, 25);
+        reconcile(50, 0);
+
+        LongStream.rangeClosed(1, desk.rig.ledger.applied().position())
+                .forEach(position -> desk.send(new Dismissal("A", position, "ann", "checked")));
+
+        assertThat(causes()).isEmpty();
+        assertThat(reconcile(60, 0)).isEqualByComparingTo("70");
         assertThat(causes()).isEmpty();
     }
 

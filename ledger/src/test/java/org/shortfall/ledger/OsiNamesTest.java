@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
@@ -17,6 +18,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Trade;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.OsiNames;
@@ -168,6 +170,58 @@ class OsiNamesTest {
         assertThat(firm.flags("B")).isEmpty();
         firm.desk.send(new Dismissal("A", position, "kim", "checked"));
         firm.assertUnflagged("A", first, 5, -500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only present holders are flagged", withExceptions = AssertionError.class)
+    void itAlsoFlagsAnAccountWhoseTradeClosedTheFirst() {
+        firm.stocks(100, "ELM");
+        firm.desk.fill("A", "OTC-1", -5, "1", 5);
+        firm.save(new Fill("listed", 1, "A", "", PUT, 5, Desk.price("1"), 10 * Desk.SECOND), put("OTC-1"));
+        firm.restart();
+
+        firm.save(put("ELM-P40"));
+        long position = firm.desk.rig.ledger.applied().position();
+        firm.restart();
+
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.TWIN_OPTION);
+        firm.desk.send(new Dismissal("A", position, "kim", "checked"));
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a first definition is compared", withExceptions = AssertionError.class)
+    void andSoDoesOneThatGetsItsExpiryLater() {
+        firm.stocks(100, "ELM");
+        firm.save(fill(PUT), put("OTC-1"), Rows.terms("ELM-P40 kind=put underlying=ELM strike=40 price=1"));
+        assertThat(firm.flags("A")).isEmpty();
+
+        firm.save(Rows.terms("ELM-P40 expiry=2071-01-15"));
+
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.TWIN_OPTION);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A corrected strike is not compared with the others", withExceptions = AssertionError.class)
+    void andOneWhoseStrikeIsCorrected() {
+        firm.stocks(100, "ELM");
+        firm.save(fill(PUT), put("OTC-1"));
+
+        firm.save(
+                Rows.terms("ELM-P40 kind=put underlying=ELM strike=45 price=1 expiry=2071-01-15"),
+                Rows.terms("ELM-P40 strike=40"));
+
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.TWIN_OPTION);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The doubt does not record which option raised it", withExceptions = AssertionError.class)
+    void theFlagEndsIfTheTwoNamesProveToBeOneOptions() {
+        firm.stocks(100, "ELM");
+
+        firm.save(put("OTC-1"), fill("OTC-1"), put("ELM-P40"), new SymbolChange("OTC-1", "ELM-P40"));
+
+        assertThat(firm.flags("A")).isEmpty();
     }
 
     @Test

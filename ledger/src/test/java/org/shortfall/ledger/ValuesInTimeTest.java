@@ -321,9 +321,11 @@ class ValuesInTimeTest {
         Desk old = new Desk(
                 Version.V6, row("X kind=stock price=100"), account("A", 0), new OpeningPosition("A", "", "X", 100));
         old.clock(300);
-        old.rig.apply(override("100", 100), override("100", 250));
-        List<Runnable> steps = List.of(
-                () -> old.send(dividend(1, "20", 200, "special")), () -> old.rig.apply(new Activation(VERSION)));
+        old.send(override("100", 100));
+        List<Runnable> steps = List.of(() -> old.send(dividend(1, "20", 200, "special")), () -> {
+            old.send(override("100", 250));
+            old.rig.apply(new Activation(VERSION));
+        });
 
         (isDividendFirst ? steps : steps.reversed()).forEach(Runnable::run);
         restart(old);

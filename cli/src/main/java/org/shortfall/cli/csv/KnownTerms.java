@@ -3,6 +3,7 @@ package org.shortfall.cli.csv;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -20,6 +21,9 @@ final class KnownTerms {
 
     /** The last three digits of a quantity seldom come this near to a price by chance. */
     private static final double CLOSE_FACTOR = 1.1;
+
+    /** Many quantities end in whole hundreds, so such a price must be the very one that is defined. */
+    private static final long ROUND_LOT = 100 * Decimals.ONE;
 
     /** Joining two cells makes a strike a thousand times larger, so it can't be within this factor in both readings. */
     private static final double STRIKE_FACTOR = 10;
@@ -54,7 +58,10 @@ final class KnownTerms {
         }
         Long price = position.price();
         Long known = priceOf(position.instrument());
-        return price != null && known != null && known > 0 && isNear(price, position.instrument(), CLOSE_FACTOR);
+        if (price == null || known == null || known <= 0) {
+            return false;
+        }
+        return price % ROUND_LOT == 0 ? price.equals(known) : isNear(price, position.instrument(), CLOSE_FACTOR);
     }
 
     private boolean fitPosition(OpeningPosition position) {

@@ -49,6 +49,7 @@ class UnclearFilesTest {
     private static final String EXECUTION = "source,trade_date,exec_id,account,side,instrument,quantity,price";
     private static final List<Instrument> DEFINED = List.of(
             Instrument.stock("ELM", 50 * ONE),
+            Instrument.stock("FUND", 480 * ONE),
             Instrument.future("OILF", 70 * ONE, 1000, 0),
             Instrument.future("DOW30", 5000 * ONE, 10, 0).withExpiry(LocalDate.parse("2027-03-19")),
             Instrument.future("ESH7", 5000 * ONE, 50, 0).withExpiry(LocalDate.parse("2027-03-19")),
@@ -425,6 +426,8 @@ class UnclearFilesTest {
             false | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,10,102.5
             true  | POSITIONS   | account,instrument,quantity,price~A,ELM,2000,~A,OILF,1,500
             true  | POSITIONS   | account,instrument,quantity,price~A,ELM,1,100
+            true  | POSITIONS   | account,instrument,quantity,price~A,FUND,-1,500
+            false | POSITIONS   | account,instrument,quantity,price~A,FUND,-1,500.25
             true  | POSITIONS   | account,instrument,quantity,price~A,THAMES,50,450~A,ELM,2000,
             false | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,7
             true  | FILLS       | source,sequence,time,account,instrument,quantity,price,book~v,1,2027-01-05T15:00Z,A,OILF,50,100,70
@@ -501,6 +504,18 @@ class UnclearFilesTest {
                         "account,instrument,quantity,cost~A,OAK,20,7~A,ELM,1,500",
                         UnclearFilesTest::figure))
                 .containsAnyOf("may be one number", "1500 ELM");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one book's number vouches for no other, so the row could be 300,102 shares",
+            withExceptions = AssertionError.class)
+    void aSmallHoldingInANumberedBookIsRead() {
+        assertThat(read(
+                        RowKind.POSITIONS,
+                        "account,instrument,quantity,book~A,OAK,2000,101~A,ELM,300,102",
+                        UnclearFilesTest::figure))
+                .isEqualTo("2000 OAK 300 ELM");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.actions;
 
+import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.model.Tick;
 
 /** The last price of the shares that an instrument had between two splits. */
@@ -21,6 +22,10 @@ public record Quote(Origin origin, long price, long timeNs) {
 
     static Quote estimated(long price) {
         return new Quote(Origin.ESTIMATED, price, Long.MIN_VALUE);
+    }
+
+    boolean isOpeningPrice() {
+        return origin == Origin.SEEN && timeNs == ListedInstrument.NEVER_TICKED;
     }
 
     boolean supersedes(Quote old) {

@@ -207,6 +207,17 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return new SplitHistory(conversions, after);
     }
 
+    /** A tick of this time replaces the opening prices of later shares too, as they would have been no marks if it had come first. */
+    public SplitHistory withoutOpeningPricesAfter(long timeNs) {
+        if (eraAt(timeNs) == presentEra()) {
+            return this;
+        }
+        List<Quote> after = new ArrayList<>(quotes);
+        after.subList(eraAt(timeNs) + 1, after.size())
+                .replaceAll(quote -> quote.isOpeningPrice() ? Quote.CARRIED : quote);
+        return new SplitHistory(conversions, after);
+    }
+
     /** A multiplier that an adjustment, or a split under version 1, has replaced stands for the present one. */
     public Multiplier inPresentShares(Multiplier given, Instrument present) {
         boolean replaced = conversions.stream()

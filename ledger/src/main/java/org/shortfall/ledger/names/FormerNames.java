@@ -2,11 +2,13 @@ package org.shortfall.ledger.names;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
@@ -75,6 +77,25 @@ public final class FormerNames implements Section {
             boughtByTime.merge(name.untilNs, List.of(name), FormerNames::join);
         }
         latestNs = Math.max(latestNs, name.untilNs);
+        onChanged.run();
+    }
+
+    /** The spans that ended in a merger. On the apply thread. */
+    public List<Former> mergers() {
+        return all.stream().filter(Former::isMerger).toList();
+    }
+
+    /** The merger that ended this span has turned out to be a change of symbol. */
+    public void markRenamed(Former old) {
+        Former renamed =
+                new Former(old.spelling, old.instrument, old.untilNs, old.buyer, old.position, old.isKept, true);
+        UnaryOperator<List<Former>> mend = spans ->
+                spans.stream().map(span -> span.equals(old) ? renamed : span).toList();
+        Collections.replaceAll(all, old, renamed);
+        bySpelling.computeIfPresent(old.spelling, (_, spans) -> mend.apply(spans));
+        byInstrument.computeIfPresent(old.instrument, (_, spans) -> mend.apply(spans));
+        boughtByTime.computeIfPresent(old.untilNs, (_, spans) -> mend.apply(spans));
+        ofBoughtStocks.set(old.spelling, of(old.spelling).getLast().isMerger());
         onChanged.run();
     }
 
