@@ -5,7 +5,7 @@ Every reply carries the age and the doubts of all that it used.
 | What a reply used | Where its flags come from |
 |---|---|
 | The node's state | `QueryCall.Context.envelope`, also for an answer from a parent shard |
-| A replay | `Answer.ofThePast`, or `Seen.staleReasons` for a result that holds no answer |
+| A replay | `QueryCall.pastAnswer`, or `Seen.staleReasons` for a result that holds no answer |
 | Accounts' holdings | A valuation at the same tag, in `Inventory.Packed.reasons` and `HolderList.of` |
 
 `JsonViews.enveloped` adds the envelope's reasons to every reply. It used to skip a reply that was stale already, and so hid `out_of_touch` and `recovered` behind `past`.
@@ -17,7 +17,3 @@ Every reply carries the age and the doubts of all that it used.
   The client therefore adds `past` to `why` and `activity`, which works during an upgrade too.
 - **A second query for an export's flags.** It would have another tag than the rows.
 - **Only the doubts about bookings in an export of positions.** A suspect mark may be a split that was not loaded, so no cause is left out.
-
-## What a what-if does not do
-
-It does not judge a proposed price, so it lacks the `suspect_fill` that a real fill far from the mark would raise. Its figures are the same.

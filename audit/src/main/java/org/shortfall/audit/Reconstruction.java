@@ -401,7 +401,17 @@ final class Reconstruction implements Effects {
         if (untraded == null) {
             Effects.super.toFills(fills, change);
         } else {
-            untraded.correct(fills, fill -> toAccount(fill.account(), change.apply(fill)));
+            untraded.correct(
+                    fills, RecentFills.Trade::instrument, fill -> toAccount(fill.account(), change.apply(fill)));
+        }
+    }
+
+    @Override
+    public void rebooking(List<RecentFills.Trade> fills, int into, Consumer<RecentFills.Trade> rebook) {
+        if (untraded == null) {
+            Effects.super.rebooking(fills, into, rebook);
+        } else {
+            untraded.correct(fills, _ -> into, rebook);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.RecentFills.Trade;
 import org.shortfall.ledger.effects.BookEffect;
@@ -36,8 +37,12 @@ final class Untraded {
         change.applyTo(copy);
     }
 
-    /** Corrects each fill in the real book, and also in the copy if that has the fill. */
-    void correct(List<Trade> fills, Consumer<Trade> correction) {
+    /**
+     * Corrects each fill in the real book, and also in the copy if that has the fill.
+     *
+     * @param into the instrument that a fill is in afterwards
+     */
+    void correct(List<Trade> fills, ToIntFunction<Trade> into, Consumer<Trade> correction) {
         Map<Trade, Integer> later = new HashMap<>();
         if (fills.stream().anyMatch(fill -> fill.account() == account)) {
             recentFills.numberedFrom(firstLaterFill, account).forEach(fill -> later.merge(fill, 1, Integer::sum));
@@ -45,7 +50,7 @@ final class Untraded {
         for (Trade fill : fills) {
             // Equal fills get equal corrections, so it is enough to count them.
             if (fill.account() == account && later.merge(fill, -1, Integer::sum) < 0) {
-                correctBoth(fill, correction);
+                correctBoth(fill, into.applyAsInt(fill), correction);
             } else {
                 correction.accept(fill);
             }
@@ -53,17 +58,17 @@ final class Untraded {
     }
 
     /** The copy has no instrument's terms, so it takes what the correction came to. */
-    private void correctBoth(Trade fill, Consumer<Trade> correction) {
-        BigDecimal traded = quantity(real, fill).subtract(quantity(copy, fill));
+    private void correctBoth(Trade fill, int into, Consumer<Trade> correction) {
+        int book = fill.book();
+        Map<Integer, BigDecimal> traded = new HashMap<>();
+        for (int id : List.of(fill.instrument(), into)) {
+            traded.put(id, real.quantity(account, book, id).subtract(copy.quantity(account, book, id)));
+        }
         Map<Integer, BigDecimal> before = Map.copyOf(real.cash(account));
         correction.accept(fill);
-        copy.setQuantity(
-                account, fill.book(), fill.instrument(), quantity(real, fill).subtract(traded));
+        traded.forEach((id, since) -> copy.setQuantity(
+                account, book, id, real.quantity(account, book, id).subtract(since)));
         before.forEach((currency, amount) -> copy.addCash(account, currency, amount.negate()));
         real.cash(account).forEach((currency, amount) -> copy.addCash(account, currency, amount));
-    }
-
-    private BigDecimal quantity(Book book, Trade fill) {
-        return book.quantity(account, fill.book(), fill.instrument());
     }
 }

@@ -210,6 +210,24 @@ class ActionsAuditTest {
     }
 
     @Test
+    void norIsAnActionThatALateRenameBrings(@TempDir Path late) {
+        Audit files = auditOf(
+                late,
+                stock("OLD", 100),
+                stock("NEW", 100),
+                account("A", 0),
+                account("B", 0),
+                new Fill("venue", 1, "A", "", "NEW", 1000, 100 * ONE, 40),
+                new Fill("venue", 2, "A", "", "NEW", 500, 100 * ONE, 40),
+                new Dividend("dividends", 1, "OLD", 2 * ONE, 50),
+                new Tick("NEW", 98 * ONE, 70),
+                new SymbolChange("OLD", "NEW", 30, SymbolChange.Type.RENAME));
+
+        assertThat(equityByCause(files.why("A", 9, 10))).containsExactly(3000, 0, 0, 0);
+        assertThat(equityByCause(files.why("A", 6, 10))).containsOnly(0);
+    }
+
+    @Test
     void aCurrencyThatIsBoughtCountsAgainstItsCost(@TempDir Path folder) {
         Audit files = auditOf(
                 folder,

@@ -56,6 +56,7 @@ class DisasterIT {
 
             cluster.output("token", "issue", "desk", "--roles", "read");
             assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");
+            long sound = cluster.json("get", "A", "--site", "c").get("position").asLong();
             cluster.kill("a1");
             cluster.kill("b1");
             lose(cluster, "a1", "b1");
@@ -73,9 +74,15 @@ class DisasterIT {
             cluster.output("reconcile", statement, "--as-of", Instant.now());
             assertThat(cluster.run("reconcile", statement).err()).contains("STALE: the shard was recovered");
             assertThat(cluster.output("token", "list")).containsPattern("desk .*revoked");
+            long open = cluster.json("get", "A").get("position").asLong();
             cluster.output("dismiss", "--gap", "recovery", "--reason", "all was sent again");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "the first shard has none open");
             assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");
+            assertThat(cluster.output("get", "A", "--site", "c", "--at", open)).containsOnlyOnce("recovered");
+            assertThat(cluster.output("why", "A", "--site", "c", "--from", open))
+                    .contains("recovered");
+            assertThat(cluster.output("why", "A", "--site", "c", "--from", sound))
+                    .doesNotContain("recovered");
 
             cluster.close();
             lose(cluster, "a1", "b1", "c1");

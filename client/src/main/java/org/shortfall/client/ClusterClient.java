@@ -169,6 +169,7 @@ final class ClusterClient implements ShortfallClient {
         if (!scope.namesAccount(account)) {
             return CompletableFuture.completedFuture(new Seen<>(Optional.empty(), floor));
         }
+        long beganNs = System.nanoTime();
         CompletableFuture<Optional<Answer>> answer = call(reads, handler -> {
             if (consistency.isSession() && gate.mode() != Gate.Mode.STALE_OK) {
                 dispatcher.read(List.of(account), handler);
@@ -176,8 +177,12 @@ final class ClusterClient implements ShortfallClient {
                 dispatcher.read(account, gate, handler);
             }
         });
-        return answer.thenApply(found ->
-                found.map(it -> Seen.of(found, floor, envelopeOf(it))).orElseGet(() -> new Seen<>(found, floor)));
+        return answer.thenApply(found -> {
+            if (gate.mode() == Gate.Mode.STALE_OK && gate.position() > 0) {
+                found.ifPresent(it -> context.saw(envelopeOf(it), gate, beganNs));
+            }
+            return found.map(it -> Seen.of(found, floor, envelopeOf(it))).orElseGet(() -> new Seen<>(found, floor));
+        });
     }
 
     private static Envelope envelopeOf(Answer answer) {

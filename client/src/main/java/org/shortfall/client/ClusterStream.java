@@ -112,7 +112,9 @@ final class ClusterStream implements Dispatcher.Standing {
 
     /** Only a list is sure to be from after the node's check with its leader. A resumed stream begins with older events. */
     void onList(Listing list, long agedNs) {
-        token = token.confirmed(list.tag().shard());
+        if (list.reasons().stream().noneMatch(reason -> reason.cause() == Reason.Cause.OUT_OF_TOUCH)) {
+            token = token.confirmed(list.tag().shard());
+        }
         advance(list.tag());
         orderOf(list.tag()).reset();
         List<Answer> accounts = inOrder(list.tag(), list.answers(), agedNs);

@@ -60,9 +60,9 @@ public final class Consistency {
     }
 
     Gate gate(Token floor, int shard) {
-        if (floor.position(shard) > 0) {
-            return floor.isUnconfirmed(shard) ? Gate.CONFIRMED : Gate.after(floor.position(shard));
+        if (floor.position(shard) > 0 && !floor.isUnconfirmed(shard)) {
+            return Gate.after(floor.position(shard));
         }
-        return staleOk ? Gate.STALE_OK : Gate.CONFIRMED;
+        return staleOk ? new Gate(Gate.Mode.STALE_OK, floor.position(shard)) : Gate.CONFIRMED;
     }
 }

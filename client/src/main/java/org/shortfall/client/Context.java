@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Token;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.wire.Wire;
 import org.shortfall.transport.Dialer;
@@ -104,6 +105,16 @@ final class Context {
         } else {
             token.accumulateAndGet(given, Token::merge);
         }
+    }
+
+    /** A read that might have been stale has settled its token's check with the leader, unless its node was out of touch. */
+    void saw(Envelope envelope, Gate gate, long callBeganNs) {
+        boolean wasChecked = gate.mode() == Gate.Mode.STALE_OK && gate.position() > 0 && !envelope.isOutOfTouch();
+        saw(
+                envelope.tag().shard(),
+                wasChecked ? Gate.CONFIRMED : gate,
+                envelope.tag().position(),
+                callBeganNs);
     }
 
     /** A check with the leader covers only the tokens that were observed before its call began. */

@@ -66,8 +66,10 @@ final class FirmQuery {
         }
         List<Tag> tags = answered.stream().flatMap(part -> part.tags().stream()).toList();
         Token token = answered.stream().map(Seen::token).reduce(Token::merge).orElseThrow();
-        for (Tag tag : tags) {
-            token = token.confirmed(tag.shard());
+        for (Seen<R> part : answered) {
+            for (Tag tag : part.tags()) {
+                token = part.token().isUnconfirmed(tag.shard()) ? token : token.confirmed(tag.shard());
+            }
         }
         return new Seen<>(List.copyOf(values), token, tags, behind, nowNs);
     }

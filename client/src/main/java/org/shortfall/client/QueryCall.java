@@ -52,7 +52,7 @@ final class QueryCall<R> extends Call {
                         ? listed.agedAtNs()
                         : ((Response.Result) response).agedAtNs());
         if (envelope != null) {
-            context.saw(envelope.tag().shard(), gate, envelope.tag().position(), startedNs);
+            context.saw(envelope, gate, startedNs);
         }
         // Decoding a long result on the loop would hold up acknowledgements.
         Thread.startVirtualThread(() -> {

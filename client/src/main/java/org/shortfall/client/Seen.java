@@ -46,7 +46,7 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
         }
         return new Seen<>(
                 value,
-                floor.confirmed(shard).including(envelope.tag()),
+                (envelope.isOutOfTouch() ? floor : floor.confirmed(shard)).including(envelope.tag()),
                 List.of(envelope.tag()),
                 behind,
                 System.nanoTime());

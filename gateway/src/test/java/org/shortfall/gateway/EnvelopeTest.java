@@ -159,6 +159,16 @@ class EnvelopeTest {
                             .get("stale")
                             .asBoolean())
                     .isTrue();
+            String staleOk = "?stale=ok&after=" + alone + "&after=";
+            for (String question : List.of("/v1/accounts/" + small, "/v1/export")) {
+                JsonNode reply = cluster.read(question + staleOk + old);
+                assertThat(reply.get("stale").asBoolean()).isTrue();
+                assertThat(Token.parse(reply.get("token").asText()).isUnconfirmed(2))
+                        .isTrue();
+            }
+            assertThat(cluster.get("a1", "/v1/accounts/" + small + staleOk + alone.including(2, 900_000))
+                            .status())
+                    .isEqualTo(503);
 
             cluster.stopNode("a2");
             for (String list : List.of("actions", "suspense", "doubts", "shortfalls", "accounts")) {

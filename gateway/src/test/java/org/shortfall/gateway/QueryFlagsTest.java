@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -150,6 +151,33 @@ class QueryFlagsTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aWhatIfIsSuspectJustWhenItsFillIs() throws Exception {
+        List<Boolean> verdicts = new ArrayList<>();
+        for (String name : List.of("FIR", "JUN", "GONE", "CALL", "GBP")) {
+            for (String price : List.of("3.4", "3.5", "10.5", "10.6", "36", "140", "145")) {
+                String account = name + "@" + price;
+                String path = "/v1/accounts/" + account;
+                String trade = "'instrument':'%s','price':'%s','quantity':1".formatted(name, price);
+                open(account, "rules");
+                JsonNode live = ask(path + "/what-if", "{'fills':[{" + trade + "}]}");
+                JsonNode replayed = ask(path + "/what-if?at=now", "{'fills':[{" + trade + "}]}");
+                fill(account, trade);
+
+                JsonNode real = cluster.read(path).get("incomplete");
+                assertThat(real)
+                        .as(trade)
+                        .isEqualTo(live.at("/supposed/incomplete"))
+                        .isEqualTo(replayed.at("/supposed/incomplete"));
+                verdicts.add(real.asBoolean());
+            }
+        }
+        assertThat(verdicts).contains(true, false);
+        String inACrash = "{'stock_move':'-0.8','fills':[{'instrument':'ELM','quantity':-100,'price':'13'}]}";
+        assertThat(doubts(ask("/v1/accounts/SOUND/what-if", inACrash).get("supposed")))
+                .isEmpty();
     }
 
     @Test

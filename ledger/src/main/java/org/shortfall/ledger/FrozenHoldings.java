@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -102,6 +103,12 @@ public final class FrozenHoldings {
     /** The stocks that have bought another share for share since the cut-off. No lot records which of the two it was in. */
     private final BitSet mixed = new BitSet();
 
+    /** The stocks that those bought. */
+    private final BitSet targets = new BitSet();
+
+    /** The accounts that have held one, in which a hedge in the buyer may have left no lot at all. */
+    private final Set<Integer> targetsHolders = ConcurrentHashMap.newKeySet();
+
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
     private final Map<Integer, List<Reason>> doubts = new ConcurrentHashMap<>();
@@ -146,7 +153,11 @@ public final class FrozenHoldings {
                 .formerOwners
                 .boughtSince(-1)
                 .filter(target -> target.isMerger() && isMergedWithNoRatio(state, target.instrument(), cutOffNs))
-                .forEach(target -> mixed.set(names.instruments().survivor(target.instrument())));
+                .forEach(target -> targets.set(target.instrument()));
+        targets.stream()
+                .map(names.instruments()::survivor)
+                .filter(buyer -> buyer != Names.UNKNOWN)
+                .forEach(mixed::set);
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
     }
@@ -167,6 +178,9 @@ public final class FrozenHoldings {
         Runnable arrive = Workers.afterAll(2 * workers.all().size(), done);
         for (Worker worker : workers.all()) {
             worker.submit(tag, tag, false, book -> {
+                targets.stream()
+                        .flatMap(target -> book.possibleHolders(target).stream())
+                        .forEach(targetsHolders::add);
                 worker.value(book.valueShortfalls(new DoubtNoter()), arrive);
                 Pass pass = book.visit(chosen::get, account -> frozen.add(new Frozen(account, book.freeze(account))));
                 worker.value(pass, arrive);
@@ -208,7 +222,8 @@ public final class FrozenHoldings {
             later.undo(account.id, scratch, copy);
             later.undoAccruals(account.id, scratch, copy, payDates);
             if (!mixed.isEmpty()
-                    && scratch.holdings(copy).lots().stream().anyMatch(lot -> mixed.get(lot.instrument()))) {
+                    && (targetsHolders.contains(account.id)
+                            || scratch.holdings(copy).lots().stream().anyMatch(lot -> mixed.get(lot.instrument())))) {
                 doubts.merge(
                         account.id,
                         List.of(Reason.of(Reason.Cause.INEXACT_PAST)),

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
@@ -331,6 +332,37 @@ class StatementsTest {
                 .containsExactly(Reason.Cause.INEXACT_PAST);
         assertThat(inventory(desk, Long.MAX_VALUE).accounts().getFirst().reasons())
                 .isEmpty();
+    }
+
+    @Test
+    void soIsAHedgeThatALaterMergerHasNettedAway() {
+        desk.clock(120);
+        desk.send(stock("T", 60));
+        desk.send(new Fill("v", 1, "A", "", "T", 1000, 60 * ONE, 80 * SECOND));
+        desk.send(new Fill("v", 2, "A", "", "X", -1000, 60 * ONE, 80 * SECOND));
+
+        desk.send(new SymbolChange("T", "X", 115 * SECOND, SymbolChange.Type.MERGER));
+
+        assertThat(inventory(desk, CUT_OFF_NS).accounts().getFirst().reasons())
+                .map(Reason::cause)
+                .containsExactly(Reason.Cause.INEXACT_PAST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A merger refiles the target's fills under its buyer",
+            withExceptions = AssertionError.class)
+    void aLaterMergerLeavesPastPositionsAsTheyWere() {
+        desk.clock(120);
+        desk.send(stock("T", 30));
+        desk.send(new Fill("v", 1, "A", "", "T", 1000, 30 * ONE, 80 * SECOND));
+        desk.send(new Fill("v", 2, "A", "", "T", -400, 30 * ONE, 110 * SECOND));
+        Map<String, String> before = asOf(desk, CUT_OFF_NS);
+
+        desk.send(Split.inEffect("s", 1, "T", 1, 2, 115 * SECOND));
+        desk.send(new SymbolChange("T", "X", 115 * SECOND, SymbolChange.Type.MERGER));
+
+        assertThat(asOf(desk, CUT_OFF_NS)).isEqualTo(before);
     }
 
     private static StatementAdjustment adjustment(

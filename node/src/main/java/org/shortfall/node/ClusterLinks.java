@@ -15,6 +15,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Version;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.Failure;
@@ -54,7 +55,14 @@ final class ClusterLinks implements AutoCloseable {
                         cluster.path().resolve(node.name() + ".unconfirmed-tokens")));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), late));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
-                    opened.keep(new UpgradeWatch(sender.client()::status, replica.versions()::onOtherShards));
+                    opened.keep(new UpgradeWatch(
+                            sender.client()::status, UpgradeWatch::ofOtherShards, replica.versions()::onOtherShards));
+                } else {
+                    opened.keep(new UpgradeWatch(
+                            sender.client()::status,
+                            UpgradeWatch::ofDecidingShard,
+                            version -> replica.state()
+                                    .setMayHaveOldNodes(version == Version.V5 || version == Version.V6)));
                 }
                 if (!cluster.config().fixSessions().isEmpty()) {
                     opened.keep(new SessionLagWatch(sender.client(), node, replica.state()));

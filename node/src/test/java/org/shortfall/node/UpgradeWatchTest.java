@@ -25,6 +25,12 @@ class UpgradeWatchTest {
                 .isEqualTo(Version.V1);
     }
 
+    @Test
+    void theOtherShardsGoByTheDecidingOne() {
+        assertThat(UpgradeWatch.ofDecidingShard(List.of(node(1, 6L), node(1, null), node(2, 7L), node(3, 5L))))
+                .isEqualTo(Version.V6);
+    }
+
     private static NodeReport node(int shard, Long version) {
         NodeStatus status = version == null
                 ? null

@@ -48,6 +48,7 @@ public final class ReplicaState {
     private volatile boolean mayLackAnything;
     private volatile boolean lacksMarginRules;
     private volatile boolean isDecidingShardSilent;
+    private volatile boolean mayHaveOldNodes;
     private volatile LackedRevocations lackedRevocations = LackedRevocations.NONE;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
@@ -287,5 +288,14 @@ public final class ReplicaState {
     /** It may then have applied firm-wide inputs that it can't carry here. */
     public boolean isDecidingShardSilent() {
         return isDecidingShardSilent;
+    }
+
+    public void setMayHaveOldNodes(boolean mayHave) {
+        mayHaveOldNodes = mayHave;
+    }
+
+    /** Whether another shard may still have a node of version 6, which refuses a query or reply that has a later field. */
+    public boolean mayHaveOldNodes() {
+        return mayHaveOldNodes;
     }
 }

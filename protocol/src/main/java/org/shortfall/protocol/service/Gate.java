@@ -11,7 +11,7 @@ public record Gate(Mode mode, long position) {
         AFTER,
         /** From a position no older than the leader's commit when the read arrived. */
         CONFIRMED,
-        /** Confirmed if the leader can be reached; else from whatever is here, marked stale. */
+        /** Confirmed if the leader can be reached; else from any position no older than the given one, marked stale. */
         STALE_OK,
         /** Once the shard has taken the deciding shard's batch with the number given as the position. */
         CARRIED

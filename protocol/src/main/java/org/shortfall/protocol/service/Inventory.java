@@ -163,6 +163,21 @@ public record Inventory(
         return new AccountStatement(account.account, positions, cash);
     }
 
+    public Inventory withoutDoubts() {
+        List<Packed> plain = accounts.stream()
+                .map(each -> new Packed(
+                        each.account,
+                        each.cutOffNs,
+                        each.halfLoaded,
+                        each.inexact,
+                        each.amendments,
+                        each.dividends,
+                        each.bytes,
+                        null))
+                .toList();
+        return new Inventory(tag, instruments, books, aliases, plain);
+    }
+
     @Override
     public Inventory agedBy(long elapsedMs) {
         return this;

@@ -134,8 +134,10 @@ public final class ReadGates {
 
     private void giveUp(Waiter waiter) {
         Ledger ledger = progress.readable();
-        if (ledger != null && waiter.gate.mode() == Gate.Mode.STALE_OK) {
-            waiter.reply.succeed(new Opening(ledger, 0, true));
+        if (ledger != null
+                && waiter.gate.mode() == Gate.Mode.STALE_OK
+                && ledger.applied().position() >= waiter.gate.position()) {
+            waiter.reply.succeed(new Opening(ledger, waiter.gate.position(), true));
             return;
         }
         String what = switch (waiter.gate.mode()) {

@@ -337,7 +337,13 @@ public final class Forks {
             case Query.PositionAt(long timeNs) -> timeNs < origin.timeNs() ? ask(parent, query) : null;
             case Query.Why(String account, long from, long to, boolean isUncut)
             when from < fork && fork < to ->
-                ask(parent, new Query.Why(account, from, fork, ledger.version().has(Version.V7)))
+                ask(
+                                parent,
+                                new Query.Why(
+                                        account,
+                                        from,
+                                        fork,
+                                        ledger.version().has(Version.V7) && !progress.mayHaveOldNodes()))
                         .thenApply(Optional::of)
                         .exceptionallyCompose(failure -> QueryException.isNoSuchAccount(failure)
                                 ? CompletableFuture.completedFuture(Optional.empty())

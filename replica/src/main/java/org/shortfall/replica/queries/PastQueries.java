@@ -62,25 +62,27 @@ public final class PastQueries {
         }
     }
 
-    Listing asOf(Query.AsOf query, Tag applied) {
+    Listing asOf(Query.AsOf query, QueryCall call) {
+        Tag applied = call.ledger.applied();
         query.wanted().forEach(wanted -> requireReached(wanted.position(), applied));
-        List<@Nullable TaggedValuation> values = replay(audit -> audit.asOf(query.wanted()));
+        List<@Nullable TaggedValuation> values = replay(call, audit -> audit.asOf(query.wanted()));
         List<Answer> answers = new ArrayList<>();
         for (AccountAt wanted : query.wanted()) {
             TaggedValuation value = values.get(answers.size());
             if (value == null) {
                 throw QueryException.noSuchAccount(wanted.account() + " at position " + wanted.position());
             }
-            answers.add(stale(value));
+            answers.add(call.pastAnswer(value));
         }
         return listing(applied, answers);
     }
 
-    Listing export(long position, LentThreads lentThreads, Tag applied) {
+    Listing export(long position, LentThreads lentThreads, QueryCall call) {
+        Tag applied = call.ledger.applied();
         requireReached(position, applied);
-        Census census = replay(audit -> audit.recompute(position, lentThreads));
+        Census census = replay(call, audit -> audit.recompute(position, lentThreads));
         return listing(
-                census.tag(), census.accounts().stream().map(PastQueries::stale).toList());
+                census.tag(), census.accounts().stream().map(call::pastAnswer).toList());
     }
 
     private static Listing listing(Tag tag, List<Answer> answers) {
@@ -111,31 +113,35 @@ public final class PastQueries {
         return last;
     }
 
-    Activity activity(Query.ActivityOf query, Tag applied) {
+    Activity activity(Query.ActivityOf query, QueryCall call) {
+        Tag applied = call.ledger.applied();
         requireReached(query.from(), applied);
         requireReached(query.to(), applied);
-        return replay(audit ->
-                        Optional.ofNullable(audit.activity(query.account(), query.from(), query.to(), query.limit())))
+        return replay(
+                        call,
+                        audit -> Optional.ofNullable(
+                                audit.activity(query.account(), query.from(), query.to(), query.limit())))
                 .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
     }
 
-    Movement why(Query.Why query, @Nullable Movement earlier, Tag applied) {
+    Movement why(Query.Why query, @Nullable Movement earlier, QueryCall call) {
+        Tag applied = call.ledger.applied();
         requireReached(query.from(), applied);
         requireReached(query.to(), applied);
-        return replay(audit -> Optional.ofNullable(audit.whyUncut(query.account(), query.from(), query.to(), earlier)))
+        return replay(
+                        call,
+                        audit ->
+                                Optional.ofNullable(audit.whyUncut(query.account(), query.from(), query.to(), earlier)))
                 .map(whole -> query.isUncut() ? whole : whole.withLargestMovers())
                 .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
     }
 
-    Forecast whatIf(Query.WhatIf query, long position, Tag applied) {
+    Forecast whatIf(Query.WhatIf query, long position, QueryCall call) {
+        Tag applied = call.ledger.applied();
         requireReached(position, applied);
-        AccountCopy copy = replay(audit -> Optional.ofNullable(audit.copy(query.account(), position)))
+        AccountCopy copy = replay(call, audit -> Optional.ofNullable(audit.copy(query.account(), position)))
                 .orElse(null);
-        return Forecasts.of(query, copy, PastQueries::stale);
-    }
-
-    private static Answer stale(TaggedValuation value) {
-        return Answer.ofThePast(value.account(), value.margin(), value.tag());
+        return Forecasts.of(query, copy, call::pastAnswer);
     }
 
     /** The position has only just been applied, so the files may show it as committed only on a second reading. */
@@ -173,6 +179,10 @@ public final class PastQueries {
                     "this node's %s has no room for a replay; run 'shortfall recompute --position' on its files"
                             .formatted(heapAllows ? "disk" : "heap"));
         }
+    }
+
+    private <T> T replay(QueryCall call, Function<Audit, T> question) {
+        return replay(audit -> question.apply(audit.whenRecovering(call::noteRecovery)));
     }
 
     private <T> T replay(Function<Audit, T> question) {

@@ -14,6 +14,7 @@ import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.service.Envelope;
@@ -31,11 +32,11 @@ final class QueryCall {
 
     /** What all of a replica's calls share. */
     record Context(Answers answers, PriceDesk desk, Clock clock, HeapRoom heap, Consumer<String> log) {
-        Envelope envelope(Ledger ledger, Tag tag, boolean wasOutOfTouch) {
+        Envelope envelope(Ledger ledger, Tag tag, boolean wasOutOfTouch, boolean wasRecovering) {
             return new Envelope(
                     tag,
                     answers.isOutOfTouch(wasOutOfTouch),
-                    ledger.recoveries().isOpen(),
+                    wasRecovering || ledger.recoveries().isOpen(),
                     answers.isShardFull());
         }
 
@@ -63,6 +64,9 @@ final class QueryCall {
     private final long askedAtNs;
     private long valuedSinceNs;
     private Answers.@Nullable Aging firstAging;
+
+    /** Whether a recovery was open at an earlier position that the call is about. */
+    private boolean wasRecovering;
 
     /** That of the state which the result was made from, if the call knows it. */
     private @Nullable Tag readAt;
@@ -121,6 +125,20 @@ final class QueryCall {
         return aging().answer(value);
     }
 
+    void noteRecovery() {
+        wasRecovering = true;
+    }
+
+    /** The answer has its own mark of a recovery, since a forked shard passes it on in another envelope. */
+    Answer pastAnswer(TaggedValuation value) {
+        return Answer.ofThePast(value.account(), value.margin(), value.tag())
+                .staleFor(
+                        wasRecovering
+                                ? List.of(Reason.of(Reason.Cause.RECOVERED)
+                                        .withDetail("shard " + value.tag().shard()))
+                                : List.of());
+    }
+
     Listing listing(Census census, int limit) {
         readAt = census.tag();
         return aging().listing(census, limit);
@@ -146,7 +164,8 @@ final class QueryCall {
     /** A result with no tag of its own gets the ledger's present one, which covers whatever it was made from. */
     private void succeed(Object result) {
         long agedAtNs = firstAging == null ? askedAtNs : firstAging.agedAtNs;
-        Consumer<Tag> send = tag -> reply.succeed(result, agedAtNs, context.envelope(ledger, tag, wasOutOfTouch));
+        Consumer<Tag> send =
+                tag -> reply.succeed(result, agedAtNs, context.envelope(ledger, tag, wasOutOfTouch, wasRecovering));
         if (readAt == null) {
             ledger.reached(send);
         } else {

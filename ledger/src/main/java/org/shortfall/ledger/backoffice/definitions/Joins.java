@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
@@ -83,20 +84,20 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
                 && names().spellingsOf(held).stream()
                         .noneMatch(name -> name != held && state.instruments.isListed(name));
         doubtOpeners(held, survivor, openedNs -> openedNs < actionNs);
-        boolean anyTied = !isKnown;
-        for (RecentFills.Trade trade : tradesSince(held, Long.MIN_VALUE)) {
-            if (trade.timeNs() >= actionNs) {
-                continue;
-            }
-            // A statement since the trade may have put the account right already.
-            if (canRebook && isKnown && !state.cutOffs.coversTrade(trade.account(), trade.timeNs())) {
+        List<RecentFills.Trade> missed = tradesSince(held, Long.MIN_VALUE).stream()
+                .filter(trade -> trade.timeNs() < actionNs)
+                .toList();
+        // A statement since the trade may have put the account right already.
+        Predicate<RecentFills.Trade> isRebooked =
+                trade -> canRebook && isKnown && !state.cutOffs.coversTrade(trade.account(), trade.timeNs());
+        effects.rebooking(missed, acted, trade -> {
+            if (isRebooked.test(trade)) {
                 new Trades(state, effects).rebook(trade, acted);
             } else {
-                anyTied = true;
                 effects.toAccount(trade.account(), new AccountEffect.Tied(tie));
             }
-        }
-        if (anyTied) {
+        });
+        if (!isKnown || !missed.stream().allMatch(isRebooked)) {
             state.doubts.raiseOnInstrument(
                     survivor, UNSURE, Phrase.of(Wording.JOINED_AFTER_ACTION, names().name(held)));
         }
