@@ -119,9 +119,7 @@ public final class ClientPort implements AutoCloseable {
         SocketConnection.open(
                 channel,
                 loop,
-                hello.lane() == Hello.PROVES_ONLY_HOST
-                        ? Connection.Credential.NONE
-                        : tls.credentialOf(channel, config.nodes()),
+                hello.lane() == Hello.PROVES_ONLY_HOST ? Connection.Credential.NONE : tls.credentialOf(channel, config),
                 tls.isFromHostOf(node, channel),
                 memory,
                 listeners);

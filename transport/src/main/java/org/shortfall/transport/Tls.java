@@ -27,10 +27,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.NodeConfig;
@@ -190,10 +192,24 @@ public final class Tls {
                         .isPresent();
     }
 
-    /** A witness has a certificate too, for voting. That gives it no rights as a client. */
-    Connection.Credential credentialOf(Channel channel, List<NodeConfig> nodes) {
+    /**
+     * A witness has a certificate too, for voting. That gives it no rights as a client. Every other is a node's, though a new
+     * shard's node calls its parent before it is in that one's list.
+     */
+    Connection.Credential credentialOf(Channel channel, ClusterConfig config) {
+        return credentialIf(channel, shown -> !isOfWitness(shown, config));
+    }
+
+    /** A new shard's witness is known only by its default name. */
+    private static boolean isOfWitness(X509Certificate shown, ClusterConfig config) {
+        return config.witnesses().stream().anyMatch(witness -> isOf(witness, shown))
+                || (config.nodes().stream().noneMatch(node -> isOf(node, shown))
+                        && shown.getSubjectX500Principal().getName().matches(".*\\d-w\\d+"));
+    }
+
+    private Connection.Credential credentialIf(Channel channel, Predicate<X509Certificate> counts) {
         return certificateOf(channel)
-                .filter(shown -> nodes.stream().anyMatch(node -> isOf(node, shown)))
+                .filter(counts)
                 .map(shown -> shown.getNotBefore().toInstant().isBefore(renewed)
                         ? Connection.Credential.REPLACED
                         : Connection.Credential.PRESENT)
@@ -202,7 +218,7 @@ public final class Tls {
 
     /** See {@link Connection#isFromThisHost}. */
     boolean isFromHostOf(NodeConfig node, Channel channel) {
-        return context == null || credentialOf(channel, List.of(node)) == Connection.Credential.PRESENT;
+        return context == null || credentialIf(channel, shown -> isOf(node, shown)) == Connection.Credential.PRESENT;
     }
 
     private static boolean isOf(VoterConfig voter, X509Certificate shown) {

@@ -23,6 +23,7 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.provision.Growth;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
 
@@ -222,6 +223,20 @@ class ConnectionTest {
                 .dial(folder.config().node("a1"), clientLoop, client::open)
                 .join();
         return server.opened.take();
+    }
+
+    @Test
+    void aNewShardsNodeIsKnownToAParentThatHasTheOldList() throws Exception {
+        ClusterFolder old = create("grows", true);
+        ClusterFolder grown = new ClusterFolder(old.path(), Growth.local(old.config(), 2));
+        NodeConfig a1 = old.config().node("a1");
+        NodeConfig a2 = grown.config().node("a2");
+        Provisioner.addNodes(grown, List.of(a2));
+        ClientPort.listen(old, a1, List.of(serverLoop), server::open);
+
+        new Dialer(grown, "a", a2).dial(a1, clientLoop, client::open).join();
+
+        assertThat(server.opened.take().credential()).isEqualTo(Connection.Credential.PRESENT);
     }
 
     @Test
