@@ -1,11 +1,13 @@
 """A loopback cluster, with a proxy on each link between sites if asked. Run scripts from the project's root.
 
 BASE_PORT is the first port. A cluster takes 12 for each shard, and its proxies 12 more for each shard.
-Witnesses add 6 for each shard, and 12 for their proxies.
+Witnesses add 6 for each shard, and 12 for their proxies. A node whose machine can be replaced listens on ports 88 to 95 above it.
 """
 import http.client
+import importlib
 import itertools
 import json
+import logging
 import os
 import re
 import shutil
@@ -17,6 +19,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from datetime import datetime, timezone
@@ -34,6 +37,13 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
 
 DAY = 86400
+SHIFTS = (84, 88)  # How far above its named ports each of two machines listens.
+
+
+def python_client() -> Any:
+    sys.path.insert(0, str(ROOT / "python/src"))
+    logging.getLogger("shortfall").setLevel(logging.ERROR)
+    return importlib.import_module("shortfall")
 
 
 def java_program() -> str:
@@ -110,10 +120,15 @@ class Cluster:
         first_build: Path = ROOT,
         witnesses: bool = False,
         tls: bool = False,
+        grows: bool = False,
+        is_b1_replaceable: bool = False,
     ) -> None:
         self.trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
-        self.first_build, self.upgraded = first_build, first_build == ROOT
+        self.first_build = self.command_build = first_build
+        self.upgraded = True  # Whether the cluster takes the fields of version 6.
+        self.final_shards, self.shift = shards + grows, SHIFTS[0] * is_b1_replaceable
+        self.homes: dict[str, Path] = {}  # The cluster folders of machines that have replaced others.
         self.builds: dict[str, Path] = defaultdict(lambda: first_build)  # The build with which each node starts.
         self.port = int(os.environ.get("BASE_PORT", 12200))
         self.names = [f"{s}{n}" for n in range(1, shards + 1) for s in "abc"]
@@ -123,16 +138,14 @@ class Cluster:
         self.voters = self.names + self.witnesses  # A name starts with its site and its shard.
         self.procs: dict[str, subprocess.Popen[Any]] = {}
         self.helpers: list[subprocess.Popen[Any]] = []
+        self.proxies: list[subprocess.Popen[str]] = []
+        self.tags: list[str] = []
+        self.next_port, self.link_lock = self.port + 12 * (shards + grows) + len(self.witnesses), threading.Lock()
         self.closed, self.trading_ended, self.local = False, False, threading.local()
 
     def __enter__(self) -> "Cluster":
-        for port in range(
-            self.port,
-            self.port
-            + 12 * self.shards
-            + len(self.witnesses)
-            + self.wan * (12 * self.shards + 2 * len(self.witnesses)),
-        ):
+        proxied = self.next_port - self.port + len(self.witnesses)
+        for port in range(self.port, self.next_port + self.wan * proxied):
             with socket.socket() as s:
                 s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                 s.bind(("127.0.0.1", port))  # Fails if the port is taken.
@@ -143,13 +156,18 @@ class Cluster:
             assert done.returncode == 0, done
             if self.trust:
                 self.trust.load_verify_locations(self.dir / "tls/ca.crt")
-            shim = HERE.parent / "fix/shim.c"
+            self.upgraded = self.first_build == ROOT or "--resends" in self.cli("fix-session", "--help").stdout
+            shim = HERE / "shim.c"
             subprocess.run(["gcc", "-shared", "-fPIC", "-O1", "-o", self.scratch / "shim.so", shim], check=True)
             self.secret = (self.dir / "admin.token").read_text().strip()
             if self.before_start:
                 self.before_start(self)
             if self.wan:
-                self._proxy()
+                self._route(self.voters)
+            if self.shift:
+                self.front = self.helper("Front", self.shift, *range(self.base["b1"], self.base["b1"] + 4))
+                assert self.front.stdout
+                self.front.stdout.readline()
             for name in self.voters:
                 self.start(name)
             self.ready()
@@ -223,33 +241,57 @@ class Cluster:
         self.helpers.append(p)
         return p
 
-    def _proxy(self) -> None:
-        port, args, self.tags = self.port + 12 * self.shards + len(self.witnesses), [], []
-        with (self.dir / "cluster.toml").open("a") as toml:
-            for name in self.voters:
-                kinds = ("peer",) if name in self.witnesses else ("peer", "client")
-                for site in sorted(set("abc") - {name[0]}):
-                    toml.write(f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\n")
-                    for i, kind in enumerate(kinds):
-                        toml.write(f"{kind} = '127.0.0.1:{port + i}'\n")
-                        tags = [f"{kind}{name[1]}-{site}{name[0]}", f"{kind}{name[1]}-{name[0]}{site}"]
-                        self.tags += tags
-                        args.append(
-                            f"{port + i}:{self.base[name] + i}:{17 if 'c' in (site, name[0]) else 1}:{tags[0]}:{tags[1]}"
-                        )
-                    port += len(kinds)
-        self.proxy = self.helper("Proxy", *args)
-        assert self.proxy.stdout
-        self.proxy.stdout.readline()
+    def _route(self, names: list[str]) -> None:
+        text, args = (self.dir / "cluster.toml").read_text(), []
+        for name in names:
+            for site in sorted(set("abc") - {name[0]}):
+                text += f"\n[[routes]]\nfrom = '{site}'\nto = '{name}'\n"
+                for i, kind in enumerate(("peer",) if name in self.witnesses else ("peer", "client")):
+                    text += f"{kind} = '127.0.0.1:{self.next_port}'\n"
+                    tags = [f"{kind}{name[1]}-{site}{name[0]}", f"{kind}{name[1]}-{name[0]}{site}"]
+                    self.tags += tags
+                    delay_ms = 17 if "c" in (site, name[0]) else 1
+                    args.append(f"{self.next_port}:{self.base[name] + i}:{delay_ms}:{tags[0]}:{tags[1]}")
+                    self.next_port += 1
+        proxy = self.helper("Proxy", *args)
+        assert proxy.stdout
+        proxy.stdout.readline()
+        self.proxies.append(proxy)
+        (self.dir / "next.toml").write_text(text)
+        os.rename(self.dir / "next.toml", self.dir / "cluster.toml")
+
+    def add_shard(self) -> None:
+        """Starts the nodes that `reshard` has added."""
+        nodes = tomllib.loads((self.dir / "cluster.toml").read_text())["nodes"]
+        added = {x["name"]: x["peer_port"] for x in nodes if x["name"] not in self.names}
+        self.base |= added
+        self._route(list(added))
+        for name in added:
+            self.start(name)
+        self.names = self.voters = [*self.names, *added]
+        self.shards += 1
+
+    def name_b1(self, shift: int) -> None:
+        """Gives the host name of b1 to the machine with that shift."""
+        print(shift, file=self.front.stdin, flush=True)
+
+    def home(self, name: str) -> Path:
+        return self.homes.get(name, self.dir)
+
+    def data(self, name: str) -> Path:
+        return self.home(name) / "data" / name
+
+    def high_water(self, name: str) -> Path:
+        return self.home(name) / f"{name}.high-water"
 
     def links(self, order: str, test: Callable[..., object]) -> None:
         """test(kind, shard, from site, to site) chooses directions of links. Proxy.java lists the orders."""
-        assert self.proxy.stdin and self.proxy.stdout
-        self.proxy.stdin.write(
-            " ".join([order, *(t for t in set(self.tags) if test(t[:-4], int(t[-4]), t[-2], t[-1]))]) + "\n"
-        )
-        self.proxy.stdin.flush()
-        self.proxy.stdout.readline()
+        chosen = [t for t in sorted(set(self.tags)) if test(t[:-4], int(t[-4]), t[-2], t[-1])]
+        with self.link_lock:
+            for proxy in self.proxies:
+                assert proxy.stdout
+                print(order, *chosen, file=proxy.stdin, flush=True)
+                proxy.stdout.readline()
 
     def cut(self, test: Callable[..., object] = lambda kind, shard, src, dst: False) -> None:
         """Holds every direction that the test names; no argument heals."""
@@ -258,9 +300,10 @@ class Cluster:
     def start(self, name: str) -> None:
         heap = "" if name in self.witnesses else "-Xmx768m -Xms512m"
         opts = f"{heap} -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=3 {self.opts} {os.environ.get('SHORTFALL_JAVA_OPTS', '')}"
+        (self.scratch / f"disk-{name}/trash").mkdir(parents=True, exist_ok=True)
         with (self.scratch / f"{name}.log").open("a") as log:
             self.procs[name] = subprocess.Popen(
-                [self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.dir],
+                [self.builds[name] / "bin/shortfall", "node", name, "--cluster", self.home(name)],
                 stdout=log,
                 stderr=log,
                 env=dict(
@@ -269,11 +312,13 @@ class Cluster:
                     SHORTFALL_NO_BUILD="1",
                     LD_PRELOAD=str(self.scratch / "shim.so"),
                     SHIM_DIR=str(self.scratch / f"disk-{name}"),
+                    SHIM_TRACK=str(self.home(name)),
+                    SHIM_SHIFT=str(self.shift * (name == "b1")),
                 ),
             )
 
     def disk_fault(self, names: list[str], fault: str, setting: str = "") -> None:
-        """../fix/shim.c lists the faults. No setting ends one."""
+        """shim.c lists the faults. No setting ends one."""
         for name in names:
             (folder := self.scratch / f"disk-{name}").mkdir(exist_ok=True)
             (folder / fault).write_text(setting)
@@ -288,9 +333,18 @@ class Cluster:
         return self.trust.wrap_socket(plain, server_hostname="127.0.0.1") if self.trust else plain
 
     def kill(self, name: str, sig: int = signal.SIGKILL) -> None:
-        p = self.procs.pop(name)
-        p.send_signal(sig)
-        p.wait()
+        self.procs[name].send_signal(sig)
+        try:
+            self.procs[name].wait(90)
+        except subprocess.TimeoutExpired:
+            raise TimeoutError(f"{name} did not stop") from None
+        del self.procs[name]
+
+    def dump_threads(self) -> None:
+        """Each JVM writes its stacks to its log."""
+        for name in self.names:
+            if self.call(name, "/healthz", timeout=1)[0]:
+                self.procs[name].send_signal(signal.SIGQUIT)
 
     def confine(self, name: str, cores: set[int]) -> None:
         for task in os.listdir(f"/proc/{self.procs[name].pid}/task"):
@@ -333,7 +387,7 @@ class Cluster:
 
     def cli(self, *args: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
-            [(ROOT if self.upgraded else self.first_build) / "bin/shortfall", *map(str, args)],
+            [self.command_build / "bin/shortfall", *map(str, args)],
             capture_output=True,
             text=True,
             env=dict(
@@ -388,7 +442,7 @@ class Cluster:
         return reply
 
     def account_in(self, shard: int, stem: str) -> str:
-        return next(n for i in itertools.count() if shard_of(n := f"{stem}{i}", self.shards) == shard)
+        return next(n for i in itertools.count() if shard_of(n := f"{stem}{i}", self.final_shards) == shard)
 
     def issue(self, name: str, *roles: str) -> str:
         for n in range(21):

@@ -1,0 +1,143 @@
+"""What an operator does by the manual while the clients go on: an upgrade, a reshard, a recovery, and the replacement of a machine."""
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+from typing import Any
+
+import disks
+import venue
+import workloads
+from rig import Json, SHIFTS, ROOT, now, until
+from stage import H, PULSE, R, c, restart, rnd, settle
+
+
+RULES = 7
+
+
+def replace_b1() -> tuple[subprocess.Popen[Any], int]:
+    old = c.procs.pop("b1"), c.shift
+    c.helpers.append(old[0])
+    old[0].send_signal(signal.SIGSTOP)
+    c.shift = sum(SHIFTS) - c.shift
+    c.homes["b1"] = c.scratch / f"machine-{now()}"
+    shutil.copytree(c.dir, c.homes["b1"], ignore=shutil.ignore_patterns("data", "*.high-water"))
+    disks.forget("b1")
+    c.name_b1(c.shift)
+    restart("b1")
+    return old
+
+
+def zombie() -> str:
+    """b1's machine hangs, is replaced by the runbook, and wakes, perhaps while another site is cut off."""
+    led = c.leader(1)
+    old, old_shift = replace_b1()
+    when = rnd.choice(["early", "ready", "ready"])
+    if when == "early":
+        time.sleep(1.5)
+    else:
+        settle()
+    cut = rnd.choice(["a", "c", None])
+    c.cut(lambda k, s, x, y: cut in (x, y))
+    old.send_signal(signal.SIGCONT)
+    c.base["old"] = c.base["b1"] + old_shift
+    R.read_at("old", 7)
+    c.cut()
+    old.kill()
+    old.wait()
+    return f"zombie, which woke {when}, with {cut} cut off; {led} led"
+
+
+def dark_zombie() -> str:
+    """Site c is dark, b1 is replaced, a1 loses its disk, and the old b1 wakes and has its host name again."""
+    c.cut(lambda k, s, a, b: "c" in (a, b))
+    until(lambda: all(c.metric(n, "paired") == 1 for n in ("a1", "b1")), 60, "no pair formed")
+    old, old_shift = replace_b1()
+    c.ready(["a1", "b1"], 60)
+    time.sleep(5)
+    c.kill("a1")
+    disks.wipe("a1")
+    c.name_b1(old_shift)
+    old.send_signal(signal.SIGCONT)
+    restart("a1")
+    served = disks.wait(lambda: c.is_ready("a1", 1), 20)
+    time.sleep(4)
+    old.kill()
+    old.wait()
+    c.name_b1(c.shift)
+    c.cut()
+    return f"dark-zombie; a1 {'served' if served else 'did not serve'} with the old b1"
+
+
+def recover(shard: int) -> str:
+    """The runbook's "Two sites are lost for good", while every client goes on. Site c has fallen 4 s behind."""
+    rec: Json = dict(shard=shard, secret=c.issue("before", "read"), cut=now())
+    H["recovery"] = rec
+    c.cut(lambda k, s, a, b: s == shard and "c" in (a, b))
+    time.sleep(4)
+    lost = [n for n in c.voters if n[0] in "ab" and n[1] == str(shard)]
+    for n in lost:
+        c.procs[n].kill()
+    for n in lost:
+        c.kill(n)
+        disks.wipe(n)
+        c.high_water(n).unlink(missing_ok=True)
+    rec["lost"] = now()
+    c.links("reset", lambda k, s, a, b: s == shard)
+    c.cut()
+    for n in lost:
+        restart(n)
+    until(lambda: c.call(f"a{shard}", "/healthz")[0] == 200, 60, "the new node")
+    until(lambda: c.cli("attest", f"a{shard}", "--reason", "two sites are lost").returncode == 0, 40, "attest")
+    until(lambda: c.call(f"c{shard}", f"/v1/accounts/{PULSE[shard]}")[0] == 200, 60, "the recovered shard")
+    rec["attested"] = now()
+    rec["token"] = until(
+        lambda: (x := c.call(f"c{shard}", "/v1/status", secret=rec["secret"])[0]) not in (0, 503) and x,
+        60,
+        "the old token",
+    )
+    rec["again"] = R.send_again(rec["cut"] - 2, rec["lost"] + 1)
+    rec["resent"] = now()
+    if (done := c.cli("dismiss", "--gap", "recovery", "--reason", "sent again")).returncode:
+        H["bad"].append(f"Recovery: the dismissal was refused: {done.stdout} {done.stderr}")
+    else:
+        rec["dismissed"] = now()
+    return f"recover {shard}: {sum(a['status'] == 'saved' for a in rec['again'])} of {len(rec['again'])} resent inputs had been lost"
+
+
+def reshard() -> str:
+    until(lambda: c.cli("reshard", "--shards", 2).returncode == 0, 40, "reshard was refused")
+    c.add_shard()
+    time.sleep(rnd.choice([0, 1, 2, 3]))
+    return "reshard " + disks.storm(rnd, 8)
+
+
+def upgrade_steps() -> list[str]:
+    """Every voter in turn, and one node back and forth. After release 0.5.0 come the restarts that declare the FIX sessions."""
+    first = rnd.choice(c.names)
+    others = [n for n in rnd.sample(c.voters, len(c.voters)) if n != first]
+    steps = [f"upgrade-{first}", f"downgrade-{first}", *(f"upgrade-{n}" for n in [*others, first]), "activate"]
+    if not c.upgraded:
+        steps += ["declare", *(f"restart-{site}" for site in "abc"), "declared"]
+    return ["none", *steps, "none"]
+
+
+def activate() -> None:
+    until(
+        lambda: all(c.metric(n, "rules_version") == RULES for n in c.names),
+        60,
+        f"version {RULES} did not become active",
+    )
+    c.command_build = ROOT
+    H["upgrade"]["active"] = now()
+
+
+def declare() -> None:
+    """What the operator does once the new rules are active: states the facts that release 0.5.0 had no fields for."""
+    c.upgraded = True
+    toml = c.dir / "cluster.toml"
+    text = toml.read_text().replace("[[fix_sessions]]\n", '[[fix_sessions]]\nresends = true\nhours = "none"\n')
+    toml.write_text(re.sub(rf"(target_comp_id = .{venue.SECOND_TARGET}.\n)", r'\1copy = "backup"\n', text))
+    workloads.add_pay_dates(R, random.Random(rnd.random()))
