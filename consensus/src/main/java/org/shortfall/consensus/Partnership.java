@@ -113,10 +113,10 @@ final class Partnership {
     /**
      * Call once this voter has entered the term of the greeting.
      *
-     * @param isConfirmed whether the peer refuses this member's earlier boots
+     * @param mayVouch whether the peer refuses this member's earlier boots, and has missed no recovery
      */
-    void onPairState(int from, PairState pairState, boolean isConfirmed) {
-        if (pairState.vouches() && isConfirmed && !standing.floorKnown()) {
+    void onPairState(int from, PairState pairState, boolean mayVouch) {
+        if (pairState.vouches() && mayVouch && !standing.floorKnown()) {
             standing.fixFloor();
             partner = from;
             host.onEvent(host.nameOf(from) + " vouches for this node, which need not hear from the third member");

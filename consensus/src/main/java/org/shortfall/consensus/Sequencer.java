@@ -570,7 +570,7 @@ public final class Sequencer {
             voter.onDiskIsOutdated();
         }
         fencing.learn(from, hello);
-        voter.partnership().onPairState(from, hello.pairState(), fencing.isConfirmedBy(from));
+        voter.partnership().onPairState(from, hello.pairState(), fencing.acceptsVouching(from, hello));
         Standing standing = voter.standing();
         if (!standing.floorKnown()
                 && !voter.quorum().hasWitnesses()

@@ -103,9 +103,8 @@ final class Standstill {
         } else if (said == null) {
             return !voter.fencing().isOn();
         }
-        // A member that has been dark since before this boot knows only an earlier one. It would know a successor too,
-        // since with
-        // the partner stopped, none could have started without it.
+        // A member that has been dark since before this boot knows only an earlier one. It would know a successor too:
+        // with the partner stopped, only an operator could have let one start without it.
         Incarnation known = said.latest(voter.self());
         return known.boot() == voter.fencing().ownBoot
                 || (!link.everHeard() && known.number() != 0 && !voter.quorum().hasWitnesses());

@@ -217,6 +217,17 @@ class ReplacedMachineTest {
         assertThat(cluster.acceptsWrites()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butItDoesNotElectAThirdSiteThatHasMetItsSuccessor(boolean isRecovery) {
+        requireNoLossWhenItMeetsTheThirdSite(replaceALoneSurvivor(isRecovery, false));
+    }
+
+    @Test
+    void norDoesOneThatWasCutOffAndKeptRunningThroughARecovery() {
+        requireNoLossWhenItMeetsTheThirdSite(replaceALoneSurvivor(true, true));
+    }
+
     @Test
     void aReplacementWaitsUntilBothPeersHaveSyncedItsNumber() {
         cluster.started();
@@ -252,6 +263,47 @@ class ReplacedMachineTest {
         cluster.wake(successor);
         cluster.awaitHealthy();
         assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    /** The survivor has never met C, and would vouch for it, because B has stopped. */
+    private SimNode replaceALoneSurvivor(boolean isRecovery, boolean keepsRunning) {
+        pairWithoutC();
+        cluster.restart(A);
+        cluster.awaitHealthy();
+        cluster.runMs(1000);
+        cluster.crash(B);
+        cluster.runMs(2000);
+        cluster.node(A).run(() -> cluster.sequencer(A).attest(0));
+        cluster.runMs(100);
+        cluster.checker.allowsLoss = isRecovery;
+        cluster.checker.trustsVouchers = false;
+        SimNode old = cluster.replace(A, SimDisk.empty());
+        old.up = keepsRunning;
+        old.isCutOff = keepsRunning;
+        cluster.restartWith(B, isRecovery ? SimDisk.empty() : cluster.disks[B]);
+        cluster.start(C);
+        cluster.runMs(2000);
+        if (isRecovery) {
+            cluster.checker.forgetLeaders();
+            cluster.node(C).run(() -> cluster.sequencer(C).attest(1_790_000_000));
+            cluster.node(B).run(() -> cluster.sequencer(B).attest(1_790_000_000));
+        }
+        cluster.awaitHealthy();
+        cluster.runMs(1000);
+        return old;
+    }
+
+    private void requireNoLossWhenItMeetsTheThirdSite(SimNode old) {
+        cluster.crash(C);
+        cluster.runMs(2000);
+        assertThat(cluster.acceptsWrites()).isTrue();
+
+        cluster.crash(B);
+        old.isCutOff = false;
+        cluster.wake(old);
+        cluster.start(C);
+        cluster.runMs(5000);
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
     private void pairWithoutC() {
