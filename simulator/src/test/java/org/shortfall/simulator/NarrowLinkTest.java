@@ -10,9 +10,10 @@ class NarrowLinkTest {
         flood(Network.USUAL_LOSS, 40);
     }
 
+    /** If a repair waits in the link's queue, ten of these seeds fail, of which the first are 23, 24 and 39. */
     @Test
     void norDoesOneInWhichTheLinkLosesMessages() {
-        flood(0.01, 40);
+        flood(0.01, 100);
     }
 
     private static void flood(double loss, int seeds) {

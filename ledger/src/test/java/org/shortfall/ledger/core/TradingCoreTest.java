@@ -1,9 +1,11 @@
 package org.shortfall.ledger.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.state.ShardState;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
@@ -29,13 +32,17 @@ import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Side;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.FillDetails;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.storage.identities.IdentityStore;
 
@@ -118,6 +125,15 @@ class TradingCoreTest {
         assertThat(bookedByCore).isGreaterThan(10_000);
     }
 
+    @Test
+    void aBacklogOfChargedExecutionsAmongMergersStatementsAndPayments() {
+        int first = Integer.getInteger("firstSeed", 0);
+        for (int seed = first; seed < first + Integer.getInteger("seeds", 300); seed++) {
+            compare(new Day(seed, 20).withExecutions().bodies(), seed);
+        }
+        assertThat(bookedByCore).isGreaterThan(5_000);
+    }
+
     /** A backlog drains at the peak only if the core books it. */
     @Test
     void laterInputsAboutOtherAccountsAndStocksLeaveABacklogToTheCore() {
@@ -183,10 +199,16 @@ class TradingCoreTest {
         private final int mostSecondsQueued;
         private long nowNs = 1_790_000_000 * SECOND;
         private long sequence;
+        private boolean hasExecutions;
 
         Day(long seed, int mostSecondsQueued) {
             this.mostSecondsQueued = mostSecondsQueued;
             random = new Random(seed * 0x9E3779B97F4A7C15L);
+        }
+
+        Day withExecutions() {
+            hasExecutions = true;
+            return this;
         }
 
         List<Body> bodies() {
@@ -210,6 +232,10 @@ class TradingCoreTest {
                 }
                 bodies.add(Inputs.fills(Stream.generate(this::fill).limit(20).toList()));
                 bodies.add(new Records(random.nextLong(), List.of(other())));
+                if (hasExecutions) {
+                    bodies.add(new Records(random.nextLong(), List.of(ofTheBackOffice())));
+                    bodies.add(executions());
+                }
             }
             return bodies;
         }
@@ -221,6 +247,64 @@ class TradingCoreTest {
             long number = random.nextInt(20) == 0 ? random.nextLong(sequence + 1) : ++sequence;
             long queuedNs = mostSecondsQueued == 0 ? 0 : random.nextInt(mostSecondsQueued) * SECOND;
             return new Fill("venue", number, pick(ACCOUNTS), "", instrument, 1, price * ONE, timeNs() - queuedNs);
+        }
+
+        /** In the columns that a FIX session's reports come in. */
+        private Postings executions() {
+            Postings batch = new Postings(Postings.Type.EXECUTIONS, 0);
+            for (int row = 0; row < 20; row++) {
+                Fill fill = fill();
+                batch.addExecution(
+                        batch.addLiteral("fix"),
+                        fill.timeNs() / Times.NS_PER_DAY,
+                        batch.addLiteral(fill.account()),
+                        random.nextBoolean() ? Side.BUY : Side.SELL,
+                        batch.addLiteral(""),
+                        batch.addLiteral(fill.instrument()),
+                        fill.exactQuantity().millionths(),
+                        fill.price(),
+                        fill.timeNs());
+                batch.executions().execIds().add("E" + fill.sequence());
+                batch.executions().orders().add(random.nextInt(4) == 0 ? "" : "O" + random.nextInt(30));
+            }
+            FillDetails details = batch.executions().details();
+            for (int row = 0; row < 20; row++) {
+                byte[] tradeId = ("T" + random.nextInt(3000)).getBytes(UTF_8);
+                details.setTradeId(row, tradeId, 0, random.nextBoolean() ? 0 : tradeId.length);
+                if (random.nextBoolean()) {
+                    details.addCharge(row, new FillDetails.ChargeType("commission", ""), random.nextInt(-1, 4) * ONE);
+                }
+            }
+            return batch;
+        }
+
+        private Input ofTheBackOffice() {
+            String stock = pick(INSTRUMENTS.subList(0, 3));
+            String account = pick(ACCOUNTS);
+            return switch (random.nextInt(10)) {
+                case 0 ->
+                    new SymbolChange(
+                            stock,
+                            stock.equals("Y") ? "Z" : "Y",
+                            timeNs(),
+                            random.nextBoolean() ? SymbolChange.Type.MERGER : SymbolChange.Type.RENAME);
+                case 1, 2 ->
+                    new Dividend("agent", ++sequence, stock, random.nextInt(1, 4) * ONE, timeNs())
+                            .asRegular()
+                            .payableAt(nowNs + random.nextInt(3, 20) * SECOND);
+                case 3 ->
+                    random.nextBoolean() ? CutOff.ofOpening(account, timeNs()) : new CutOff(account, timeNs(), false);
+                case 4 -> new OpeningPosition(account, "", stock, 10);
+                default ->
+                    new CashMovement(
+                            "bank",
+                            ++sequence,
+                            account,
+                            BigDecimal.valueOf(random.nextInt(1, 30)),
+                            "USD",
+                            timeNs(),
+                            random.nextBoolean() ? CashMovement.Purpose.DIVIDEND : null);
+            };
         }
 
         private Input other() {
