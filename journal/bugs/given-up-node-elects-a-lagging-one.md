@@ -5,6 +5,6 @@
   It vouched for the restarted node and elected it, without the fills that had been saved meanwhile. The runbook says to make sure that lost nodes are not running.
 - **Cause:** A starting node forgets its peers' numbers when it meets a settled peer of another era, and it then took that peer's vouching. `Standstill` had hidden this case, until it admitted a disk that knows any other boot.
   A process that was cut off and kept running was never stopped.
-- **Fix:** `Fencing.acceptsVouching` refuses a voucher whose log is of an earlier era than the node's own. Tightening `Standstill` again would have left the process that kept running.
-- **Test:** `ReplacedMachineTest.butItDoesNotElectAThirdSiteThatHasMetItsSuccessor` and `norDoesOneThatWasCutOffAndKeptRunningThroughARecovery`. Both failed first.
-- **Cost:** A disk that a wrong clock dated after its partner's recovery must hear from both peers.
+- **Fix:** `Fencing.acceptsVouching` refuses a voucher whose log ends in an era that the node's own has left. Tightening `Standstill` again would have left the process that kept running.
+  Refusing every earlier era failed two cases of `RecoveryTest`, in which a wrong clock has dated a lost recovery after the live one.:** `ReplacedMachineTest.butItDoesNotElectAThirdSiteThatHasMetItsSuccessor` and `norDoesOneThatWasCutOffAndKeptRunningThroughARecovery`. Both failed first.
+- **Cost:** A disk from a recovered copy of a shard that itself went on gets no vouching. Nine voters have no such vouching, and were not tried.

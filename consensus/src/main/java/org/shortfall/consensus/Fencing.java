@@ -178,10 +178,10 @@ abstract sealed class Fencing permits FencingOfThree, FencingOfNine {
         return !isOn || (latest[self].boot() == ownBoot && confirmed[peer].equals(latest[self]));
     }
 
-    /** A process that a recovery has given up may still take itself to be in every majority. Its log is then of an earlier era. */
+    /** A process that a recovery has given up may still take itself to be in every majority. */
     boolean acceptsVouching(int peer, Hello hello) {
         Provenance said = hello.provenance();
-        return isConfirmedBy(peer) && (said == null || said.logEra() >= logEra());
+        return isConfirmedBy(peer) && (said == null || !recoveries.hasLeft(said.logEra(), logEra()));
     }
 
     /** Call once for a boot of the peer that is not settled, before this voter vouches for it. Returns whether it took a step. */

@@ -26,6 +26,11 @@ final class RecoveryIds {
         byEra.put(era, new UUID(random.nextLong(), random.nextLong()));
     }
 
+    /** Whether a log that ends in {@code ownEra} went on from that era. An unknown one may be later, but dated by a wrong clock. */
+    boolean hasLeft(long era, long ownEra) {
+        return era < ownEra && (era == 0 || byEra.containsKey(era));
+    }
+
     /** Whether two logs that have both reached {@code sharedEra} went through different recoveries on the way. */
     boolean contradict(Map<Long, UUID> others, long sharedEra) {
         return byEra.headMap(sharedEra, true).entrySet().stream()
