@@ -528,6 +528,8 @@ def check_streams(H: Json, expect: Expect, count: Counter[str]) -> None:
     spans: list[Any] = []
     span: tuple[str, int, list[Any]]
     for who, events in H["streams"].items():
+        if who == "session":
+            continue  # Its client also reads, and so may restate an account in place of an event.
         open_: dict[int, Any] = {}
         for e in events:
             count[f"  stream {e['type']}"] += 1

@@ -696,7 +696,8 @@ def start() -> None:
         spawn(flood, name, new(), join=True)
     for job in (span_loader, scheduler, scoped, racer, racer, racer, pricer):
         spawn(job, new(), join=True)
-    spawn(subscriber, "steady", new(), None, False, True)
+    spawn(subscriber, "steady", new())
+    spawn(subscriber, "session", new(), None, False, True)
     spawn(subscriber, "moving", new(), None, True)
     spawn(subscriber, "portal", new(), portal, True)
     venues[:] = [

@@ -374,9 +374,11 @@ def defined_late(s: Story) -> None:
 def settled(s: Story) -> None:
     """An exercise, a late fill and the option's settlement race each other."""
     a = s.account()
+    # With one underlying for all, the options would be twins, and flag each other.
+    s.send("instruments", dict(instrument=a + "U", kind="stock", price="2", feed="manual"), NEW)
     s.send(
         "instruments",
-        dict(instrument=a, kind="call", underlying="K", strike="1", price="1", expiry=iso()[:10], feed="manual"),
+        dict(instrument=a, kind="call", underlying=a + "U", strike="1", price="1", expiry=iso()[:10], feed="manual"),
         NEW,
     )
     s.send("fills", fill(a, 1, 5, instrument=a, price="0.9"), NEW)

@@ -8,6 +8,8 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +17,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.ledger.Inputs;
 import org.shortfall.model.Account;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Dividend;
@@ -34,6 +38,8 @@ import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
@@ -84,6 +90,28 @@ class ActionsAuditTest {
                         "10290.00", "10290.00", "10290.00", "10300.00", "10606.00", "10453.00!", "9453.00!", "9606.00");
         assertThat(audit.recompute().accounts().getFirst().margin().requirement())
                 .isEqualByComparingTo("2371.50");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replay closes settled lots only when an account is looked at",
+            withExceptions = AssertionError.class)
+    void aLaterEntryFindsNoHolderOfASettledOption(@TempDir Path settled) {
+        Instrument put = Instrument.option("P1", Kind.PUT, ONE, "ELM", 40 * ONE).withExpiry(LocalDate.of(2027, 1, 15));
+        Fill bought = new Fill("venue", 1, "A", "", "P1", 5, ONE, 10);
+        try (NodeFiles files = new NodeFiles(settled, StorageOptions.DEFAULTS)) {
+            files.commit(new Records(1, List.of(stock("ELM", 50), put, account("A", 0), bought)));
+            long closeNs = Times.toNs(Instant.parse("2027-01-15T21:00:00Z"));
+            files.commit(new EntryTime(closeNs));
+            files.commit(Inputs.epoch(0, 50, closeNs));
+            files.commit(new Records(2, List.of(new Expiry("P1", 0).fixedAt(50 * ONE))));
+            files.commit(new Records(3, List.of(put.named("P2"))));
+        }
+
+        var margin = Audit.of(settled, null).recompute().accounts().getFirst().margin();
+
+        assertThat(margin.equity()).isEqualByComparingTo("-500");
+        assertThat(margin.incomplete()).isFalse();
     }
 
     @Test
