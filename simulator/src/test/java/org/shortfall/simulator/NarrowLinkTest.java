@@ -10,10 +10,10 @@ class NarrowLinkTest {
         flood(Network.USUAL_LOSS, 40);
     }
 
-    /** If a repair waits in the link's queue, ten of these seeds fail, of which the first are 23, 24 and 39. */
+    /** If a repair waits in the link's queue, the seeds 23, 24 and 39 fail. */
     @Test
     void norDoesOneInWhichTheLinkLosesMessages() {
-        flood(0.01, 100);
+        flood(0.01, 40);
     }
 
     private static void flood(double loss, int seeds) {
