@@ -1,4 +1,4 @@
-# A backlog at the peak never drained
+# A backlog at the peak never drained (one cause fixed)
 
 - **Found by:** The project's own records, and reproduced by a tester of the peak (a model).
 - **How it showed:** After eight faults of under 3 s, a shard booked 54,000 queued fills a second for minutes, where it takes 400,000 live ones.
@@ -7,3 +7,5 @@
   The back office used to pay a dividend of zero to a trade from before another stock's ex time. Both paths must leave the same state, so version 7 drops that payment, and earlier versions keep the slow path.
 - **Test:** `TradingCoreTest.laterInputsAboutOtherAccountsAndStocksLeaveABacklogToTheCore` counts the fills that the core books. `aBacklogAmongEveryKindOfAction` compares both paths' verdicts, effects and state, and passed 4,000 seeds.
 - **Cost:** A few look-ups for each queued fill.
+- **Open:** We ran the finder's command again on 410b0acc, on 32 idle cores: `check --scale 1 --seconds 120 --seed 7105 --faults KILL,PAUSE,PARTITION`. It reported no broken promise through nine faults, but had not ended
+  five minutes after the last, when we stopped it. We did not measure the rate, so we don't know whether the backlog or the final recomputation took that time.
