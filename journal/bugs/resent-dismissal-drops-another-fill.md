@@ -7,7 +7,9 @@
   A read token from the lost history is no longer ahead of the shard, and a client's copy of the terms from that history counts as outdated.
 - **Tried first:** Refusing such positions while the recovery is open. An old file that was loaded later still dropped the fill, and true dismissals had to wait.
   A field for the history was rejected, since every row, token and query would need it, and old programs would leave it out.
-- **What is left:** A recovery under version 6 jumps only at the upgrade, and the first rule still covers the positions in between. The jump also rests on the runbook's step that clocks are right:
+- **After a recovery under version 6:** That jumps only at the upgrade, so the positions in between were given out twice. They were refused only while the recovery was open, and a lost dismissal that came later still dropped a fill.
+  Now they are refused for good, and `doubts` lists their inputs under positions at the end of the jump (`ReusedPositions`). Moving the inputs themselves was rejected, since a position also decides what a name meant and the order of booking.
+- **What is left:** The jump rests on the runbook's step that clocks are right:
   a second recovery from one backup, dated before the first, could in time count up to the first one's positions.
-- **Test:** `RecoveredPositionsTest`, whose case under version 6 drops the fill, and `LostHistoryTest`.
+- **Test:** `RecoveredPositionsTest`, whose case under version 6 drops the fill, and `LostHistoryTest`. `norDoesOneThatVersion6LostOnceTheShardIsUpgraded` failed before the second fix.
 - **Cost:** Positions have 16 digits after a recovery, and no longer count the inputs. They stay below 2^53.

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
+import org.shortfall.ledger.backoffice.firm.ReusedPositions;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.GapDoubts;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
@@ -44,6 +45,7 @@ public final class OpenDoubts {
     private final @Nullable BitSet inScope;
 
     private final Tag tag;
+    private final ReusedPositions reused;
     private final Names accounts;
     private final Names feeds;
     private final int accountCount;
@@ -108,6 +110,7 @@ public final class OpenDoubts {
     OpenDoubts(Query.Doubts query, Sections state, LocalDoubts local) {
         this.query = query;
         tag = state.progress.tag();
+        reused = state.recoveries.reused();
         accounts = state.names.accounts();
         feeds = state.feeds;
         Scope scope = Objects.requireNonNullElse(query.scope(), Scope.EVERYTHING);
@@ -262,7 +265,7 @@ public final class OpenDoubts {
                 .toList();
         return new DoubtList.Item(
                 gap.reason(),
-                gap.position(),
+                reused.listed(gap.position()),
                 null,
                 holders,
                 inScope == null
@@ -274,7 +277,7 @@ public final class OpenDoubts {
         int count = account.isEmpty() ? 0 : 1;
         return new DoubtList.Item(
                 reason,
-                position,
+                reused.listed(position),
                 account,
                 count == 0 || query.holders() == 0 ? List.of() : List.of(account),
                 count,

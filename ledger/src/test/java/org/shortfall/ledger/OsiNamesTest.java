@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
@@ -173,7 +172,6 @@ class OsiNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only present holders are flagged", withExceptions = AssertionError.class)
     void itAlsoFlagsAnAccountWhoseTradeClosedTheFirst() {
         firm.stocks(100, "ELM");
         firm.desk.fill("A", "OTC-1", -5, "1", 5);
@@ -190,7 +188,6 @@ class OsiNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a first definition is compared", withExceptions = AssertionError.class)
     void andSoDoesOneThatGetsItsExpiryLater() {
         firm.stocks(100, "ELM");
         firm.save(fill(PUT), put("OTC-1"), Rows.terms("ELM-P40 kind=put underlying=ELM strike=40 price=1"));
@@ -202,7 +199,6 @@ class OsiNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A corrected strike is not compared with the others", withExceptions = AssertionError.class)
     void andOneWhoseStrikeIsCorrected() {
         firm.stocks(100, "ELM");
         firm.save(fill(PUT), put("OTC-1"));
@@ -215,12 +211,40 @@ class OsiNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The doubt does not record which option raised it", withExceptions = AssertionError.class)
     void theFlagEndsIfTheTwoNamesProveToBeOneOptions() {
         firm.stocks(100, "ELM");
 
         firm.save(put("OTC-1"), fill("OTC-1"), put("ELM-P40"), new SymbolChange("OTC-1", "ELM-P40"));
 
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    void butNotWhileAThirdMayBeTheOneThatWasMeant() {
+        firm.stocks(100, "ELM");
+        firm.save(put("OTC-1"), fill("OTC-1"), put("OTC-2"), put("ELM-P40"));
+
+        firm.save(new SymbolChange("OTC-1", "OTC-2"));
+        firm.restart();
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.TWIN_OPTION);
+
+        firm.save(new SymbolChange("ELM-P40", "OTC-2"));
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    void strikesThatMeetOnlyBetweenTwoRowsOfABatchFlagNobody() {
+        firm.stocks(100, "ELM");
+        firm.save(
+                put("OTC-1"),
+                fill("OTC-1"),
+                Rows.terms("OTC-2 kind=put underlying=ELM strike=45 price=1 expiry=2071-01-15 stated_at=100"));
+
+        firm.desk.rig.apply(
+                Rows.terms("OTC-2 strike=40 stated_at=" + (StockDesk.NOW + 1)),
+                Rows.terms("OTC-1 strike=35 stated_at=" + (StockDesk.NOW + 1)));
+
+        assertThat(ContractDesk.terms(firm.desk, "OTC-2")).startsWith("OTC-2 40");
         assertThat(firm.flags("A")).isEmpty();
     }
 

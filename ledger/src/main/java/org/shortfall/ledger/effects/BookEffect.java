@@ -5,8 +5,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
@@ -26,6 +28,7 @@ import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
@@ -318,6 +321,32 @@ public sealed interface BookEffect extends Effect {
                         && (!onlyIfOpened || book.history().wasOpened(holder.account(), holder.lot()))) {
                     book.noted().raise(holder.account(), doubt);
                 }
+            }
+        }
+    }
+
+    /** Doubts each account that has had a lot in the doubt's instrument, or only those where it is not flat. */
+    record DoubtedTraders(NotedDoubt doubt, boolean onlyIfHeld) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.forEachLotEverHeld(doubt.instrument(), (account, itsBook) -> {
+                if (!onlyIfHeld
+                        || book.quantity(account, itsBook, doubt.instrument()).signum() != 0) {
+                    book.noted().raise(account, doubt);
+                }
+            });
+        }
+    }
+
+    /** These names have turned out to be one option's, which ends each doubt that one of them raised about another. */
+    record JoinedTwins(Set<String> names) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            Predicate<NotedDoubt> isAnswered = doubt -> doubt.cause() == Reason.Cause.TWIN_OPTION
+                    && names.contains(doubt.name())
+                    && names.contains(doubt.input());
+            for (int account : book.noted().accounts().toArray()) {
+                var _ = book.noted().end(account, isAnswered);
             }
         }
     }

@@ -11,7 +11,7 @@ import org.shortfall.model.Times;
  * @param name the instrument's when the doubt was raised
  * @param timeNs the action's
  * @param position that of the input that raised it
- * @param input names the cash movement that is in doubt, and is empty for any other cause
+ * @param input names the cash movement that is in doubt or the twin option, and is empty for any other cause
  */
 public record NotedDoubt(Reason.Cause cause, int instrument, String name, long timeNs, long position, String input) {
     /** One that is about the action alone. */
@@ -20,7 +20,7 @@ public record NotedDoubt(Reason.Cause cause, int instrument, String name, long t
     }
 
     static boolean namesAnInput(Reason.Cause cause) {
-        return cause == Reason.Cause.NO_PURPOSE;
+        return cause == Reason.Cause.NO_PURPOSE || cause == Reason.Cause.TWIN_OPTION;
     }
 
     public Reason reason() {

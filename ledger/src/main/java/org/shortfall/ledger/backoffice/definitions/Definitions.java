@@ -37,6 +37,7 @@ public final class Definitions {
     private final UnstatedSettlements settlements;
     private final Restatements restatements;
     private final ContractTimes contracts;
+    private final TwinOptions twins;
 
     /** {@code met} hears of each definition that something in suspense may be waiting for. */
     public Definitions(Sections state, Consumer<Need> met) {
@@ -49,6 +50,7 @@ public final class Definitions {
         settlements = new UnstatedSettlements(state);
         restatements = new Restatements(state);
         contracts = new ContractTimes(state);
+        twins = new TwinOptions(state);
         state.versions.onActivation(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT, settlements::doubtStored);
         state.versions.onActivation(
                 RuleChange.EARLY_TERMS_WAIT, () -> state.instruments.forEachListed(new EarlyTerms(state)::holdBack));
@@ -211,9 +213,10 @@ public final class Definitions {
             state.arrivals.stated(id, before);
             if (before == null) {
                 contracts.defined(id, given);
-                new TwinOptions(state).defined(id);
+                twins.defined(id);
             } else {
                 contracts.changed(id, before, statedNs);
+                twins.changed(id, Objects.requireNonNull(old).terms());
             }
             if (old == null || old.openingPrice() != instruments.get(id).openingPrice()) {
                 state.prices.opened(id, markBefore);
@@ -230,6 +233,10 @@ public final class Definitions {
         } else {
             suspense.add(position, given, need);
         }
+    }
+
+    public void finishBody() {
+        twins.finishBody();
     }
 
     public Verdict scenarios(Scenarios sent) {

@@ -163,6 +163,7 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
             joinDoubts(from, into);
         }
         moveHoldings(from, into);
+        new TwinOptions(state).joined(into, effects);
         if (!isWhole()) {
             ticks.inherit(from, into);
         }

@@ -1,7 +1,15 @@
 package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.NotedDoubt;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -13,10 +21,54 @@ import org.shortfall.model.naming.OsiSymbol;
  * An OSI symbol, or a report's terms, finds an option of the firm's own naming while that is the only one to fit. Only the definition of a
  * second shows that the first may be another contract, such as an OTC one. Nothing records how its trades named it.
  */
-record TwinOptions(Sections state) {
+final class TwinOptions {
+    private final Sections state;
+
+    /** The terms that each option had before the present body changed its series. It is empty between bodies. */
+    private final SortedMap<Integer, Terms> changed = new TreeMap<>();
+
+    TwinOptions(Sections state) {
+        this.state = state;
+    }
+
+    /** Follows each change to an instrument's terms. */
+    void changed(int id, Terms before) {
+        if (state.instruments.isOption(id) && !isOfSeries(id, before)) {
+            changed.putIfAbsent(id, before);
+        }
+    }
+
+    /** Changes are compared only now, as a file that moves each strike to its neighbour's makes twins from one row to the next. */
+    void finishBody() {
+        changed.forEach((id, before) -> {
+            if (applies(id)
+                    && !isOfSeries(id, before)
+                    && state.names.instruments().survives(id)) {
+                defined(id);
+            }
+        });
+        changed.clear();
+    }
+
+    private boolean isOfSeries(int id, Terms terms) {
+        return state.instruments.get(id).terms().isOfOneSeriesWith(terms);
+    }
+
+    /** Follows a join. If two twins were one option and no third is left, no trade was booked in the wrong one. */
+    void joined(int survivor, Effects effects) {
+        InstrumentNames names = state.names.instruments();
+        if (applies(survivor) && state.instruments.twinsOf(survivor).stream().noneMatch(names::survives)) {
+            effects.toHolders(new BookEffect.JoinedTwins(Set.copyOf(names.namesOf(survivor))));
+        }
+    }
+
+    private boolean applies(int id) {
+        return state.instruments.isOption(id) && state.versions.has(RuleChange.EARLY_OSI_SYMBOLS);
+    }
+
     /** Follows an instrument's first definition. */
     void defined(int id) {
-        if (!state.instruments.isOption(id) || !state.versions.has(RuleChange.EARLY_OSI_SYMBOLS)) {
+        if (!applies(id)) {
             return;
         }
         List<Integer> twins = state.instruments.twinsOf(id);
@@ -34,9 +86,21 @@ record TwinOptions(Sections state) {
                         .limit(2)
                         .toList();
         if (fitting.size() == 1) {
-            state.doubts.noteOnHolders(
-                    fitting.getFirst(), Reason.Cause.TWIN_OPTION, state.postings.presentNs(), _ -> true, false);
+            doubt(fitting.getFirst(), id);
         }
+    }
+
+    /** A trade that was meant for the second may have closed a holding of the first, so those who hold none are flagged too. */
+    private void doubt(int first, int second) {
+        InstrumentNames names = state.names.instruments();
+        NotedDoubt doubt = new NotedDoubt(
+                Reason.Cause.TWIN_OPTION,
+                first,
+                names.name(first),
+                state.postings.presentNs(),
+                state.progress.position(),
+                names.name(second));
+        state.doubts.noteOnTraders(doubt, state.adjustments.isSettled(first));
     }
 
     private boolean answersTo(int option, Instrument underlying, List<String> symbols) {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,6 +122,7 @@ public final class Recoveries implements Section {
             jumps.put(all.getLast().id(), new Jump(from, state.progress.position()));
             // A client's copy of the terms from the lost history would otherwise pass for current.
             state.instruments.changes.onOtherChange();
+            state.suspense.positionsChanged();
         }
     }
 
@@ -129,22 +131,28 @@ public final class Recoveries implements Section {
         return jumps.values().stream().anyMatch(jump -> jump.from < position && position < jump.to);
     }
 
-    /** For an operator's word that names its input by a position. */
-    public void requireUnambiguous(long position) {
-        if (skipped(position)) {
-            throw new InvalidInputException("a recovery lost position " + position
+    /** The position of the input that an operator names as the list of doubts does. One that a lost history may have listed is refused. */
+    public long positionOf(long listed) {
+        ReusedPositions reused = reused();
+        if (reused.contains(listed - reused.shift())) {
+            return listed - reused.shift();
+        } else if (reused.contains(listed)) {
+            throw new InvalidInputException("a recovery gave position " + listed
+                    + " out again, so it may now be another input's. Take the new position from the list of doubts");
+        } else if (skipped(listed)) {
+            throw new InvalidInputException("a recovery lost position " + listed
                     + ". If its input has been sent again, take the new position from the list of doubts");
-        } else if (open && wasGivenOutAgain(position)) {
-            throw new InvalidInputException(
-                    "a recovery gave position " + position
-                            + " out again, so it may now be another input's. Dismiss the gap 'recovery' first, and then take the position from the list of doubts");
         }
+        return listed;
     }
 
-    /** Between a recovery under version 6 and the upgrade, the shard went on counting from its backup. */
-    private boolean wasGivenOutAgain(long position) {
-        Jump jump = jumps.get(all.getLast().id());
-        return jump != null && all.getLast().lastKept() < position && position <= jump.from;
+    /** They end at the first jump, so there are none if the first recovery jumped at once. */
+    public ReusedPositions reused() {
+        return jumps.values().stream()
+                .min(Comparator.comparingLong(Jump::from))
+                .filter(first -> first.to > 2 * first.from)
+                .map(first -> new ReusedPositions(all.getFirst().lastKept(), first.from, first.to - first.from - 1))
+                .orElse(ReusedPositions.NONE);
     }
 
     /** Says whether that ended anything. */
@@ -173,6 +181,7 @@ public final class Recoveries implements Section {
         open = item.bool();
         if (item.remaining() > 0) {
             jumps.put(all.getLast().id(), new Jump(item.varint(), item.varint()));
+            state.suspense.positionsChanged();
         }
     }
 }
