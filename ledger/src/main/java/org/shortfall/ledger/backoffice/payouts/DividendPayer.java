@@ -134,8 +134,10 @@ public final class DividendPayer {
                         }
                     });
         }
-        if (dividends.isKeptCopy(new Entry(id, dividend)) || isRenumbered(dividend, id)) {
+        if (dividends.isKeptCopy(new Entry(id, dividend))) {
             return Verdict.DUPLICATE;
+        } else if (state.propagation.isFromRecoveredShard() && hasTwin(dividend, id)) {
+            return takeRenumbered(dividend, id);
         }
         String tooLate = ofLateness(dividend, id);
         if (tooLate != null) {
@@ -160,11 +162,18 @@ public final class DividendPayer {
         return Verdict.SAVED;
     }
 
-    /** A shard that is being recovered itself may only lack the take-back of its own copy. */
-    private boolean isRenumbered(Dividend dividend, int id) {
-        return state.propagation.isFromRecoveredShard()
-                && !state.recoveries.isOpen()
-                && dividends.twinOf(id, dividend) != null;
+    /**
+     * The deciding shard would have refused this as a copy, had it not lost the first. That is not certain if this shard is being recovered
+     * too, as it may only lack a take-back. And if the amounts differ, so do the shards. The holders are then flagged until it is booked
+     * or confirmed.
+     */
+    private Verdict takeRenumbered(Dividend dividend, int id) {
+        if (state.recoveries.isOpen() || dividends.twinOf(id, dividend) == null) {
+            state.disputes.mayBeOf(id, dividend);
+            return Verdict.refused("this shard has such a dividend under another number");
+        }
+        dividends.keepCopy(new Entry(id, dividend));
+        return Verdict.DUPLICATE;
     }
 
     /** Adds the type and the pay time that only a copy states, and says whether either was news. */

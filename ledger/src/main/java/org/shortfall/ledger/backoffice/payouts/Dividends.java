@@ -57,7 +57,7 @@ public final class Dividends implements Section {
     /** By the identity of a negative amount, that of the dividend which it takes back. */
     private final Map<NumberedId, NumberedId> takenBack = new HashMap<>();
 
-    /** Those that a join has shown to be copies of its other name's. They pay nothing, and are kept to know their repeats. */
+    /** Those that a join or a recovery has shown to be copies. They pay nothing, and are kept to know their repeats. */
     private final NavigableSet<Entry> copies = new TreeSet<>(BY_EX_TIME);
 
     private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);

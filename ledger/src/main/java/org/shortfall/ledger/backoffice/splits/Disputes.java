@@ -253,7 +253,7 @@ public final class Disputes implements Section {
         };
     }
 
-    /** An action is refused, as it may be this instrument's or another's. */
+    /** An action is refused, although this instrument may lack it. */
     public void mayBeOf(int id, Input action) {
         raise(id, action, false);
     }
