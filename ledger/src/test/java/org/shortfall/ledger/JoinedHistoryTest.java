@@ -86,6 +86,20 @@ class JoinedHistoryTest {
     }
 
     @Test
+    void aTargetsEarlierRenameSaysNothingOfItsMerger() {
+        StockDesk firm = new StockDesk(Version.V6);
+        firm.stocks(50, "ASH", "OAK");
+        firm.save(rename("ASH", "ELM", 100), StockDesk.merger("ELM", "OAK", 200));
+        firm.desk.rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(firm.desk.send(rename("ASH", "ELM", 100))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(firm.desk.send(StockDesk.merger("ELM", "OAK", 200))).isEqualTo(Outcome.DUPLICATE);
+        firm.desk.send(new Tick("ELM", price("40"), 950 * SECOND));
+
+        assertThat(firm.desk.listing("OAK").mark()).isEqualTo(price("50"));
+    }
+
+    @Test
     void theRowThatIsSentAgainSaysThatItWasARename() {
         StockDesk firm = renamedUnderVersion6();
         firm.desk.rig.apply(new Activation(Version.CURRENT));

@@ -29,7 +29,7 @@ record EarlierJoins(Sections state) {
                 .filter(span -> span.buyer() == survivor && isUntyped(span) && isOwnName(span))
                 .findFirst()
                 .orElse(null);
-        if (join == null || repeat.type() == null) {
+        if (join == null || repeat.type() == null || wasNameOf(join.instrument(), repeat.newSymbol())) {
             return false;
         }
         state.latestTerms.ofInstruments.set(join.instrument(), Set.of(TermColumn.UNTYPED_JOIN), TermTimes.NEVER);
@@ -42,6 +42,12 @@ record EarlierJoins(Sections state) {
                 .forEach(span -> rename(span, effects));
         state.met.add(Need.instrument(join.instrument()));
         return true;
+    }
+
+    /** A row between two of the absorbed stock's own names is from before the join. */
+    private boolean wasNameOf(int absorbed, String name) {
+        return names().formerOwners.of(names().spellings().id(name)).stream()
+                .anyMatch(span -> span.isMerger() && span.instrument() == absorbed);
     }
 
     private void rename(Former span, Effects effects) {
