@@ -416,6 +416,11 @@ final class Reconstruction implements Effects {
     }
 
     @Override
+    public void afterBody() {
+        closeExpired();
+    }
+
+    @Override
     public void reopened(Settlement settlement) {
         closeExpired();
         Effects.super.reopened(settlement);

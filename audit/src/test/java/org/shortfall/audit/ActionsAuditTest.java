@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.Inputs;
 import org.shortfall.model.Account;
 import org.shortfall.model.Activity;
@@ -93,9 +92,6 @@ class ActionsAuditTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replay closes settled lots only when an account is looked at",
-            withExceptions = AssertionError.class)
     void aLaterEntryFindsNoHolderOfASettledOption(@TempDir Path settled) {
         Instrument put = Instrument.option("P1", Kind.PUT, ONE, "ELM", 40 * ONE).withExpiry(LocalDate.of(2027, 1, 15));
         Fill bought = new Fill("venue", 1, "A", "", "P1", 5, ONE, 10);

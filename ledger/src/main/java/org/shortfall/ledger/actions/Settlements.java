@@ -7,8 +7,8 @@ import java.util.Objects;
 import org.shortfall.margin.engine.Book;
 
 /**
- * Expiries that share one visit to their holders, since thousands of options expire together. No other effect depends
- * on whether a lot has been closed yet, so the visit can wait until just before an account is next looked at.
+ * Expiries that share one visit to their holders, since thousands of options expire together. The visit waits until
+ * the end of their body.
  */
 public final class Settlements {
     private final Map<Integer, Settlement> byInstrument = new HashMap<>();
