@@ -6,11 +6,11 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ public final class Topologies {
     private static final int MAX_LOCAL_SHARDS = LOCAL_PORTS / (PORTS_PER_NODE * ClusterConfig.REPLICAS);
 
     private static final int MAX_TEMPORARY_SHARDS = 20;
-    private static final Queue<ServerSocket> RESERVED = new ConcurrentLinkedQueue<>();
+    private static final int MOST_RESERVED = 12;
+    private static final Queue<ServerSocket> RESERVED = new ArrayDeque<>();
 
     private Topologies() {}
 
@@ -112,12 +113,16 @@ public final class Topologies {
 
     /**
      * The start of 100 loopback ports that are free now, below those that systems give to outgoing connections. This process
-     * holds the last, which no node uses, so that no other caller picks the same ones while the nodes are down.
+     * holds the last, which no node uses, so that no other caller picks the same ones while the nodes are down. It holds only
+     * its latest {@value #MOST_RESERVED} blocks, because a machine has 220, and a few processes that start one cluster after another would take them all.
      */
     public static int freeBasePort() {
         return ThreadLocalRandom.current()
                 .ints(1000, 100, 320)
                 .map(block -> block * LOCAL_PORTS)
+                // A probe holds its port for a moment, which in another process's block would keep a node from
+                // starting.
+                .filter(base -> isFree(base + LOCAL_PORTS - 1))
                 .filter(base -> IntStream.range(base, base + LOCAL_PORTS).allMatch(Topologies::isFree)
                         && reserve(base + LOCAL_PORTS - 1))
                 .findFirst()
@@ -132,8 +137,15 @@ public final class Topologies {
         }
     }
 
-    private static boolean reserve(int port) {
+    private static synchronized boolean reserve(int port) {
         ServerSocket socket = bind(port);
+        if (socket != null && RESERVED.size() == MOST_RESERVED) {
+            try {
+                RESERVED.remove().close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         return socket != null && RESERVED.add(socket);
     }
 
