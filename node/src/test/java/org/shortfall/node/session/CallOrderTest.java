@@ -128,13 +128,18 @@ class CallOrderTest extends WithCluster {
     }
 
     @Test
-    void aRefusalIsFinalOnlyOnceEveryCopyHasBeenRefused() {
-        ShortfallClient client = cluster.roaming();
+    void aRefusalIsFinalOnlyOnceEveryCopyHasBeenRefused() throws Exception {
+        ShortfallClient client = cluster.roamingFromHomeAlone();
         client.submit(new CloseSource("venue")).join();
-        cluster.node("a1").freeze();
+        FakeNode home = cluster.node("a1");
+        home.holding = true;
+        CompletableFuture<Ack> ack = client.submit(fill(1, first, 1));
+        home.heldReplies.take();
+        home.freeze();
+        cluster.node("b1").start();
 
-        assertFails(
-                client.submit(fill(1, first, 1)), ShortfallException.Reason.UNAVAILABLE, "another copy may be saved");
+        assertFails(ack, ShortfallException.Reason.UNAVAILABLE, "another copy may be saved");
+        home.stop();
         assertThat(client.submit(fill(1, first, 1)).join().outcome()).isEqualTo(Outcome.REFUSED);
     }
 

@@ -10,10 +10,14 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Role;
 import org.shortfall.protocol.NameSpace;
@@ -28,6 +32,9 @@ import org.shortfall.transport.NetworkLoop;
 @Tag("network")
 class CallersMemoryTest extends WithCluster {
     private static final long OFFERED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** The loop writes these together. From another thread, each would wake it. */
+    private static final int PINGS_AT_ONCE = 10_000;
 
     private final NetworkLoop loop = new NetworkLoop("greedy-client");
     private final Semaphore heard = new Semaphore(0);
@@ -49,16 +56,22 @@ class CallersMemoryTest extends WithCluster {
         requireSomeCutOff();
     }
 
+    /** It takes millions of replies, so each step has a limit, and the whole may take as long as the machine needs. */
     @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void unreadShortRepliesAreCutOff() throws InterruptedException {
         byte[] ping = RequestCodec.encode(new Request.Ping(0));
         int pings = 500_000;
         for (long bytes = 0; bytes < OFFERED_BYTES && allAreOpen(); bytes += 128L * pings) {
             Connection connection = greeted();
             connection.setReading(false);
-            for (int sent = 0; sent < pings; sent++) {
+            for (int sent = 0; sent < pings && allAreOpen(); sent += PINGS_AT_ONCE) {
                 await(() -> connection.isWritable() || !connection.isOpen());
-                connection.send(ping);
+                CompletableFuture.runAsync(
+                                () -> IntStream.range(0, PINGS_AT_ONCE).forEach(_ -> connection.send(ping)), loop)
+                        .join();
+                // The node would close a silent connection too, whatever it holds.
+                connections.forEach(each -> each.send(ping));
             }
         }
         // A connection that does not read hears of its end only when it writes.

@@ -70,6 +70,13 @@ final class FakeCluster implements AutoCloseable {
         return open(options(ADMIN));
     }
 
+    /** A client leaves a node that is slow for 30 ms, so this stops shard 1's other nodes until the test starts them. */
+    ShortfallClient roamingFromHomeAlone() {
+        node("b1").stop();
+        node("c1").stop();
+        return roaming();
+    }
+
     /** It never sends anything twice, however slow the machine. */
     ShortfallClient pinned() {
         return open(options(ADMIN).pinnedToSite());
@@ -99,6 +106,11 @@ final class FakeCluster implements AutoCloseable {
             assertThat(deadlineNs - System.nanoTime()).as("time left to wait").isPositive();
             LockSupport.parkNanos(1_000_000);
         }
+    }
+
+    /** Rounded up, with room for the drift that a client allows its node's clock. */
+    static int msSince(long startNs) {
+        return (int) ((System.nanoTime() - startNs) / 990_000) + 5;
     }
 
     static void assertFails(CompletableFuture<?> call, ShortfallException.Reason reason, String cause) {

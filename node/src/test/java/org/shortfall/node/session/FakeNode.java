@@ -1,6 +1,8 @@
 package org.shortfall.node.session;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,8 @@ class FakeNode implements ShardService {
 
     final FakeShard state;
     final List<Gate> gates = new CopyOnWriteArrayList<>();
-    final List<String> literalsRead = new CopyOnWriteArrayList<>();
+    final List<String> literalsRead = Collections.synchronizedList(new ArrayList<>());
+    final AtomicInteger pings = new AtomicInteger();
     final AtomicInteger inputsTaken = new AtomicInteger();
     final Queue<Integer> batchSizes = new LinkedBlockingQueue<>();
     final BlockingQueue<Follower> followers = new LinkedBlockingQueue<>();
@@ -53,7 +56,7 @@ class FakeNode implements ShardService {
     final AtomicInteger declines = new AtomicInteger();
     final AtomicInteger images = new AtomicInteger();
     volatile long watermarkNs;
-    volatile long nextFeedSequence = -1;
+
     volatile boolean refusesTicks;
     volatile boolean serving = true;
     volatile boolean declining;
@@ -68,6 +71,7 @@ class FakeNode implements ShardService {
     private final NodeConfig config;
     private final Access access;
     private CompletableFuture<Boolean> awake = CompletableFuture.completedFuture(true);
+    private long nextFeedSequence = -1;
     private NetworkLoop loop;
     private ClientPort port;
 
@@ -80,11 +84,15 @@ class FakeNode implements ShardService {
 
     /** Starts with no prices, as a restarted node does. */
     void start() {
+        losePrices();
+        loop = new NetworkLoop(config.name());
+        port = ClientPort.listen(folder, config, List.of(loop), new Sessions(folder.config(), config, this, access));
+    }
+
+    synchronized void losePrices() {
         marks.clear();
         watermarkNs = 0;
         nextFeedSequence = -1;
-        loop = new NetworkLoop(config.name());
-        port = ClientPort.listen(folder, config, List.of(loop), new Sessions(folder.config(), config, this, access));
     }
 
     void stop() {
@@ -129,6 +137,7 @@ class FakeNode implements ShardService {
 
     @Override
     public boolean isServing() {
+        pings.incrementAndGet();
         return serving;
     }
 
@@ -164,6 +173,10 @@ class FakeNode implements ShardService {
 
     @Override
     public void publish(FeedMessage message, Consumer<FeedOutcome> reply) {
+        take(message, reply);
+    }
+
+    private synchronized void take(FeedMessage message, Consumer<FeedOutcome> reply) {
         if (refusesTicks) {
             reply.accept(FeedOutcome.refused("a tick is in the future"));
             return;

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.Query;
 
 @Tag("network")
 class FeedTest extends WithCluster {
@@ -88,8 +91,7 @@ class FeedTest extends WithCluster {
         cluster.node("a1").start();
         assertComplete(feed, "a1", "a2");
 
-        cluster.node("a1").marks.clear();
-        cluster.node("a1").nextFeedSequence = -1;
+        cluster.node("a1").losePrices();
         assertComplete(feed, "a1", "a2");
         assertThat(cluster.node("a1").images).hasValue(3);
         assertThat(cluster.node("a2").images).hasValue(1);
@@ -113,16 +115,21 @@ class FeedTest extends WithCluster {
                 .mapToObj(i -> new Tick("I" + i, i, 1))
                 .toList();
         assertThat(client.publish("main", 5, true, 1, image).join()).isEqualTo(FeedOutcome.ACCEPTED);
+        await(() -> cluster.node("a2").watermarkNs == 1);
         assertThat(cluster.node("a2").marks).hasSize(10_000);
         assertThat(client.publish("main", 6, false, 2, List.of()).join()).isEqualTo(FeedOutcome.ACCEPTED);
 
-        cluster.node("a2").nextFeedSequence = -1;
-        assertThat(client.publish("main", 7, false, 3, List.of()).join().status())
+        await(() -> cluster.node("a2").watermarkNs == 2);
+        cluster.node("a2").losePrices();
+        assertThat(onHearingFrom("a2", client, () -> client.publish("main", 7, false, 3, List.of()))
+                        .status())
                 .isEqualTo(FeedOutcome.Status.GAP);
         cluster.node("a2").stop();
+        assertFails(client.queryNode("a2", new Query.Shortfalls(1)), Reason.UNAVAILABLE, "a2");
         assertFails(client.publish("main", 8, true, 4, image), Reason.UNAVAILABLE, "a2");
 
-        cluster.node("a1").nextFeedSequence = -1;
+        await(() -> cluster.node("a1").watermarkNs == 4);
+        cluster.node("a1").losePrices();
         assertThat(client.publish("main", 9, false, 5, List.of()).join().status())
                 .isEqualTo(FeedOutcome.Status.GAP);
     }
@@ -142,8 +149,8 @@ class FeedTest extends WithCluster {
                 .equals(FeedOutcome.ACCEPTED));
 
         cluster.node("a1").refusesTicks = true;
-        FeedOutcome outcome = client.publish("main", ++sequence[0], false, 2, List.of(new Tick("ELM", 90, 2)))
-                .join();
+        FeedOutcome outcome = onHearingFrom(
+                "a1", client, () -> client.publish("main", ++sequence[0], false, 2, List.of(new Tick("ELM", 90, 2))));
         assertThat(outcome.status()).isEqualTo(FeedOutcome.Status.REFUSED);
         cluster.node("a1").refusesTicks = false;
         cluster.node("a2").wake();
@@ -152,6 +159,19 @@ class FeedTest extends WithCluster {
             return cluster.node("a2").watermarkNs == 3;
         });
         assertThat(cluster.node("a2").marks).containsEntry("ELM", 70L);
+    }
+
+    /** An outcome waits only for the nodes that the client has lately heard from, so this publishes as the client handles a reply. */
+    private FeedOutcome onHearingFrom(
+            String name, ShortfallClient client, Supplier<CompletableFuture<FeedOutcome>> publish) {
+        FakeNode node = cluster.node(name);
+        node.holding = true;
+        CompletableFuture<FeedOutcome> outcome =
+                client.queryNode(name, new Query.Shortfalls(1)).thenCompose(_ -> publish.get());
+        await(() -> !node.heldReplies.isEmpty());
+        node.holding = false;
+        node.heldReplies.remove().run();
+        return outcome.join();
     }
 
     private void tick(FeedPublisher feed, int instrument) {

@@ -14,8 +14,8 @@ import org.shortfall.protocol.service.Query;
 @Tag("network")
 class HeavyQueryTest extends WithCluster {
     @Test
-    void oneIsNotCarriedFromANodeThatStopsUnderItButAListIs() throws Exception {
-        ShortfallClient client = cluster.roaming();
+    void oneIsNotCarriedFromANodeThatStopsUnderItButAListIs() {
+        ShortfallClient client = cluster.roamingFromHomeAlone();
         client.read(first).join();
         FakeNode home = cluster.node("a1");
         home.holding = true;
@@ -23,7 +23,11 @@ class HeavyQueryTest extends WithCluster {
         CompletableFuture<?> list = client.query(1, new Query.Shortfalls(10), Consistency.SESSION);
         FakeCluster.await(() -> home.heldReplies.size() == 2);
         // The node answers some pings first, which shows that it has read the calls.
-        Thread.sleep(200);
+        int pings = home.pings.get();
+        FakeCluster.await(() -> home.pings.get() > pings + 1);
+        home.holding = false;
+        client.read(first).join();
+        cluster.node("b1").start();
 
         home.freeze();
         list.join();

@@ -26,6 +26,7 @@ import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Fill;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
@@ -217,21 +218,28 @@ class ReadTest extends WithCluster {
 
     @Test
     void aReadOrListThatWaitedForALeaderIsFresh() throws Exception {
+        long openedNs = System.nanoTime();
         ShortfallClient client = cluster.pinned();
         client.submit(fill(1, first, 1)).join();
+        int clockErrorMs = FakeCluster.msSince(openedNs);
         FakeNode node = cluster.node("a1");
         node.holding = true;
         node.agesOnRelease = true;
         var read = client.read(first, Consistency.CONFIRMED);
         var list = client.query(1, new Query.Export(), Consistency.CONFIRMED);
         List<Runnable> replies = List.of(node.heldReplies.take(), node.heldReplies.take());
-        Thread.sleep(300);
+        Thread.sleep(300L + clockErrorMs);
         node.holding = false;
+        long releasedNs = System.nanoTime();
         replies.forEach(Runnable::run);
 
         Answer answer = read.join().value().orElseThrow();
-        assertThat(answer.stale()).isFalse();
-        assertThat(list.join().value().stale()).isFalse();
+        Listing listing = list.join().value();
+        int wayBackMs = FakeCluster.msSince(releasedNs) + clockErrorMs;
+        assertThat(answer.priceAgeMs()).isLessThan(wayBackMs);
+        assertThat(listing.priceAgeMs()).isLessThan(wayBackMs);
+        assertThat(answer.stale()).isEqualTo(answer.priceAgeMs() > Limits.FRESH_MS);
+        assertThat(listing.stale()).isEqualTo(listing.priceAgeMs() > Limits.FRESH_MS);
         assertThat(node.gates).containsExactly(Gate.CONFIRMED);
     }
 

@@ -77,6 +77,7 @@ class SubmitTest extends WithCluster {
         FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);
         ShortfallClient second = cluster.pinned();
         second.submit(Instrument.stock("OTHER", 1)).join();
+        long earlierNs = System.nanoTime();
         cluster.pinned().submit(Instrument.stock("X", 1)).join();
         long earlierStamp = home.state.lastStamp;
         long sinceNs = System.nanoTime();
@@ -91,7 +92,8 @@ class SubmitTest extends WithCluster {
         stamps.run();
 
         assertThat(change.join()).extracting(Ack::outcome).containsExactly(Outcome.SAVED);
-        assertThat(home.state.lastStamp - earlierStamp).isBetween(1L, 600_000_000L);
+        long awakeMs = FakeCluster.msSince(earlierNs) - 600L - 200;
+        assertThat(home.state.lastStamp - earlierStamp).isBetween(1L, awakeMs * 1_000_000);
     }
 
     @Test
@@ -196,13 +198,16 @@ class SubmitTest extends WithCluster {
 
     @Test
     void aLongWaitForTheCommitDoesNotAgeTheAnswer() throws Exception {
+        long openedNs = System.nanoTime();
         ShortfallClient client = cluster.pinned();
         client.submit(fill(1, first, 1)).join();
+        int clockErrorMs = FakeCluster.msSince(openedNs);
         cluster.node("a1").freeze();
         CompletableFuture<Ack> ack = client.submitAndRead(fill(2, first, 1));
         Thread.sleep(1000);
+        long wokenNs = System.nanoTime();
         cluster.node("a1").wake();
-        assertThat(ack.join().answer().priceAgeMs()).isLessThan(1000);
+        assertThat(ack.join().answer().priceAgeMs()).isLessThan(FakeCluster.msSince(wokenNs) + clockErrorMs);
     }
 
     @Test
