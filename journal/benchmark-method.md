@@ -70,7 +70,7 @@ full recomputation.
 - with `--day patchy`, answers for a probe account that are called fresh and lack a step of its stock from over 300 ms before.
 
 With `--day doubts` an answer may be incomplete for the suspect stocks only. The final export must flag exactly the accounts that use them.
-With `--day crash` it may be `lagging_option` for an index option that never ticks.
+With `--day crash` it may be `lagging_option` for an index option that never ticks. More is allowed if its ticks are [few](bugs/crash-flags-true-put-prices.md) or [late](bugs/late-ticks-fail-the-benchmark.md).
 
 The report also has these fields:
 

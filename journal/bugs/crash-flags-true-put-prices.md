@@ -6,3 +6,8 @@
 - **Fix:** The engine is right: a misprint is the same input, the account's marks contradict each other, and the flag ends with the stock's next tick (`OptionJumpsTest`). The benchmark now expects that flag on options, only on a crash day whose ticks are too slow.
 - **Test:** `SilentOptionsTest`.
 - **Cost:** At such rates the benchmark can't catch a false `suspect_mark` on an option, unless it lasts to the close.
+
+## The same for a quote that trails
+
+The fix allowed only for an option that leads its underlying. At such rates an index put's quote also trails its index by over half a second, and the benchmark counted `contradicted_rates` as wrong.
+It now expects that, `lagging_option` and `unquoted_option` under the same condition, and none of them at the close on an option that ticks. The test is `SilentOptionsTest.soAreTheDoubtsOnAQuoteThatTrailsItsIndex`.

@@ -4,24 +4,28 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.floor.LocalFloor;
 import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.results.FillRoute;
+import org.shortfall.harness.results.NodeReading;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.verify.Verifier;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
+import org.shortfall.protocol.service.NodeStatus;
 
 /** The whole benchmark from one process: load the book, send every site's traffic, and check the answers. */
 public record Bench(Workload workload, Schedule schedule, FillRoute route, Consumer<String> progress) {
 
     /** Against a cluster that is already running. */
     public Results on(ClusterFolder folder, @Nullable ClusterFolder floor) {
-        return run(folder, floor, _ -> {});
+        return run(folder, () -> start(folder, floor).finish());
     }
 
     /** On a cluster of its own. With an outage, the leader's site is away for the middle third of the measured time. */
@@ -29,24 +33,37 @@ public record Bench(Workload workload, Schedule schedule, FillRoute route, Consu
         progress.accept("Starting " + options.describeProcesses());
         try (LocalCluster cluster = LocalCluster.start(options, route.isFix() ? Gateways.FIX_SESSIONS : List.of());
                 LocalFloor floor = new LocalFloor(cluster.scratch().resolve("floor"), options.wan())) {
-            return cluster.supervise(() -> run(cluster.folder(), floor.folder(), clock -> {
-                if (outage != null) {
-                    loseLeaderSite(cluster, outage, clock);
-                }
-            }));
+            return cluster.supervise(() -> run(
+                    cluster.folder(),
+                    () -> outage == null
+                            ? start(cluster.folder(), floor.folder()).finish()
+                            : sendThrough(outage, cluster, floor.folder())));
         }
     }
 
-    private Results run(ClusterFolder folder, @Nullable ClusterFolder floor, Consumer<RunClock> meanwhile) {
+    private Results run(ClusterFolder folder, Supplier<Results> traffic) {
         progress.accept(String.format(
                 Locale.ROOT, "Loading %,d positions", workload.shape().positions()));
         new BookLoader(folder, folder.config().sites().getFirst().name(), workload).load();
         progress.accept("Running for " + schedule.seconds() + " s");
-        Running running = Running.everySite(folder, workload, schedule, route, floor);
-        meanwhile.accept(running.clock());
-        Results results = running.finish();
+        Results results = traffic.get();
         progress.accept("Checking the answers");
         return results.with(Verifier.check(folder, workload, results));
+    }
+
+    private Running start(ClusterFolder folder, @Nullable ClusterFolder floor) {
+        return Running.everySite(folder, workload, schedule, route, floor);
+    }
+
+    /** On a busy machine the readings of each second can miss the old leader or the new one, so this waits for each. */
+    private Results sendThrough(Outage outage, LocalCluster cluster, ClusterFolder floor) {
+        ClusterConfig config = cluster.folder().config();
+        NodeReading before = NodeReading.of(config, -Schedule.NS_PER_S, cluster.leader());
+        Running running = start(cluster.folder(), floor);
+        loseLeaderSite(cluster, outage, running.clock());
+        Results results = running.finish();
+        NodeStatus leader = cluster.leader();
+        return results.between(before, NodeReading.of(config, running.clock().nowNs(), leader));
     }
 
     private void loseLeaderSite(LocalCluster cluster, Outage outage, RunClock clock) {

@@ -27,6 +27,7 @@ final class AnswerCheck {
 
     private final Stage stage;
     private final PatchyDay patchy;
+    private final SilentOptions crash;
     private final Predicate<Reason> isExpected;
     private final boolean hasSessions;
     private final Meter meter;
@@ -36,11 +37,12 @@ final class AnswerCheck {
     AnswerCheck(Stage stage) {
         this.stage = stage;
         patchy = new PatchyDay(stage.workload(), stage.schedule());
+        crash = new SilentOptions(stage.workload(), stage.schedule());
         Day day = stage.schedule().day();
         isExpected = switch (day) {
             case DOUBTS -> new DoubtsDay(stage.workload())::explains;
             case TERMS -> stage.terms()::explains;
-            default -> new SilentOptions(stage.workload(), stage.schedule())::explains;
+            default -> crash::explains;
         };
         hasSessions = stage.run().route().isFix();
         meter = Meter.of(stage.schedule());
@@ -76,7 +78,7 @@ final class AnswerCheck {
     /** Returns whether the answer is a sound one for the account, but stale. */
     boolean checkAndTellIfStale(int account, @Nullable Answer answer, long nowNs) {
         String name = stage.workload().accounts().name(account);
-        if (answer == null || !answer.account().equals(name) || isWronglyFlagged(answer.margin())) {
+        if (answer == null || !answer.account().equals(name) || isWronglyFlagged(answer)) {
             meter.wrongs().add("the answer for " + name + " was " + answer);
             return false;
         }
@@ -92,10 +94,16 @@ final class AnswerCheck {
         return answer.stale() || awaitsASession(answer.margin());
     }
 
-    private boolean isWronglyFlagged(Margin margin) {
+    /** A doubt on a fill lasts, so it is left to the final check, which knows whether the ticks were late. */
+    private boolean isWronglyFlagged(Answer answer) {
+        Margin margin = answer.margin();
         List<Reason> reasons = margin.reasons();
         for (int i = 0; i < reasons.size(); i++) {
-            if (!isExpected.test(reasons.get(i)) && !isOfASession(reasons.get(i))) {
+            Reason reason = reasons.get(i);
+            if (!isExpected.test(reason)
+                    && !isOfASession(reason)
+                    && !(answer.stale() && crash.awaitsATick(reason))
+                    && !crash.isOfFillAheadOfTicks(reason)) {
                 return true;
             }
         }

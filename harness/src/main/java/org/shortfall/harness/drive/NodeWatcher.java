@@ -5,13 +5,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.harness.results.NodeReading;
 import org.shortfall.harness.workload.Schedule;
-import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 
 /** Reads the status of one site's nodes at every second of the run. A node that is down leaves no reading. */
@@ -60,30 +58,6 @@ final class NodeWatcher extends Actor {
     private void ask(ShortfallClient client, NodeConfig node) {
         long askedNs = stage.clock().nowNs();
         var _ = client.queryNode(node.name(), new Query.Status())
-                .thenAccept(status -> readings.add(reading(askedNs, status)));
-    }
-
-    private NodeReading reading(long atNs, NodeStatus status) {
-        Map<String, Long> farBytesSent = status.peers().stream()
-                .filter(peer -> !config.voter(peer.name()).site().equals(status.site()))
-                .filter(peer -> isFar(status.name()) || isFar(peer.name()))
-                .collect(Collectors.toMap(NodeStatus.Peer::name, NodeStatus.Peer::bytesSent));
-        return new NodeReading(
-                atNs,
-                status.name(),
-                status.site(),
-                status.shard(),
-                status.role().equals("leader"),
-                status.term(),
-                status.serving(),
-                status.position(),
-                status.epoch(),
-                status.gauges().getOrDefault("resident_bytes", 0L),
-                farBytesSent,
-                status.counters());
-    }
-
-    private boolean isFar(String node) {
-        return !config.site(config.voter(node).site()).preferred();
+                .thenAccept(status -> readings.add(NodeReading.of(config, askedNs, status)));
     }
 }

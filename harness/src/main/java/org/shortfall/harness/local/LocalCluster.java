@@ -167,6 +167,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Connects before the wait, since on a busy machine a new client takes seconds. */
     public String leaderSiteAfter(Runnable wait) {
+        return leaderAfter(wait).site();
+    }
+
+    /** Waits until the first shard has one. */
+    public NodeStatus leader() {
+        return leaderAfter(() -> {});
+    }
+
+    private NodeStatus leaderAfter(Runnable wait) {
         return awaitStatus(
                 wait,
                 "a leader",
@@ -175,8 +184,7 @@ public final class LocalCluster implements AutoCloseable {
                         .filter(status -> status != null
                                 && status.shard() == 1
                                 && status.role().equals("leader"))
-                        .max(Comparator.comparingLong(NodeStatus::term))
-                        .map(NodeStatus::site));
+                        .max(Comparator.comparingLong(NodeStatus::term)));
     }
 
     public void awaitServing() {

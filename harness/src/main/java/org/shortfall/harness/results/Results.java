@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -81,10 +82,27 @@ public record Results(
         return new Results(version, run, parts, sites, readings, clockOffsetsNs, newVerdict);
     }
 
+    /** With a reading from before the run, and one from after it. */
+    public Results between(NodeReading before, NodeReading after) {
+        List<NodeReading> all = new ArrayList<>(readings);
+        all.addFirst(before);
+        all.addLast(after);
+        return new Results(version, run, parts, sites, all, clockOffsetsNs, verdict);
+    }
+
     public List<Sample> samples() {
         return sites.values().stream()
                 .flatMap(meter -> meter.samples().stream())
                 .toList();
+    }
+
+    /** Whether, in the second of the day's event, an answer was stale or a fill's wait was longer than prices stay fresh. */
+    public boolean wasLateAtItsEvent() {
+        int second = run.schedule().eventS();
+        long fromNs = second * Schedule.NS_PER_S;
+        return sites.values().stream()
+                .anyMatch(meter -> meter.timeline().sum(Count.STALE, fromNs, fromNs + Schedule.NS_PER_S) > 0
+                        || meter.fillWaits().get(second).percentileMs(100) > Limits.FRESH_MS);
     }
 
     /** Whether every part of every site is here. */

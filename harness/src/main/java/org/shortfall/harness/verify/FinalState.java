@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.Wrongs;
 import org.shortfall.harness.workload.Day;
@@ -27,9 +28,15 @@ public final class FinalState {
     private final WorkloadAccounts accounts;
     private final List<Margin> margins;
     private final SilentOptions silent;
+    private final boolean wasLate;
 
-    /** {@code runs} are all that the book has had since it was loaded, the latest last. See {@link Valuer} for the order. */
-    public FinalState(Workload workload, List<Run> runs, List<String> definedInOrder) {
+    /**
+     * {@code runs} are all that the book has had since it was loaded, the latest last. See {@link Valuer} for the order.
+     *
+     * @param wasLate whether the last run {@linkplain Results#wasLateAtItsEvent was late at its event}
+     */
+    public FinalState(Workload workload, List<Run> runs, List<String> definedInOrder, boolean wasLate) {
+        this.wasLate = wasLate;
         accounts = workload.accounts();
         Schedule last = runs.getLast().schedule();
         PricePaths prices = workload.prices(last);
@@ -63,8 +70,10 @@ public final class FinalState {
     }
 
     private Margin withoutReasons(Margin found) {
-        boolean isExplained =
-                !found.reasons().isEmpty() && found.reasons().stream().allMatch(silent::explainsAtClose);
+        boolean isExplained = !found.reasons().isEmpty()
+                && found.reasons().stream()
+                        .allMatch(reason ->
+                                silent.explainsAtClose(reason) || (wasLate && silent.isOfFillAheadOfTicks(reason)));
         return new Margin(found.equity(), found.requirement(), found.incomplete() && !isExplained, found.overridden());
     }
 }

@@ -31,7 +31,8 @@ public final class Verifier {
         CompletableFuture<SampleAudit> audit = CompletableFuture.supplyAsync(
                 () -> audit(folder, sites.getLast(), workload, results, auditWrongs),
                 job -> Thread.ofPlatform().daemon().name("audit").start(job));
-        FinalState expected = new FinalState(workload, runs, instrumentNames(folder, sites.getFirst()));
+        FinalState expected =
+                new FinalState(workload, runs, instrumentNames(folder, sites.getFirst()), results.wasLateAtItsEvent());
         Wrongs wrongs = new Wrongs();
         sites.forEach(site -> expected.compare(site.name(), export(folder, site), wrongs));
         SampleAudit audited = audit.join();

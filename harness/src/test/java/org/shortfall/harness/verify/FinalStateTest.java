@@ -3,11 +3,19 @@ package org.shortfall.harness.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.harness.results.Measure;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
+import org.shortfall.harness.results.TrafficShare;
 import org.shortfall.harness.results.Wrongs;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Day;
@@ -27,6 +35,7 @@ import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 
@@ -86,17 +95,49 @@ class FinalStateTest {
                 .isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"CRASH, 251, true, 0", "CRASH, 240, true, 1", "CRASH, 251, false, 1", "PEAK, 251, true, 1"})
+    void aSuspectFillIsRightOnlyInAnOptionInACrashThatRanLate(Day day, long waitMs, boolean isOption, long wrong) {
+        Schedule schedule = new Schedule(5, day, true, 0, 3, List.of(SHAPE.peak()));
+        Run run = new Run(SHAPE, schedule, 0);
+        Meter meter = Meter.of(schedule);
+        long crashNs = schedule.eventS() * Schedule.NS_PER_S;
+        meter.time(Measure.FILL_TO_ANSWER, 0, crashNs);
+        meter.time(Measure.FILL_TO_ANSWER, crashNs, crashNs + waitMs * 1_000_000);
+        Results results = Results.of(run, new TrafficShare("a", 1, 1), meter, List.of(), Map.of());
+        WorkloadInstruments instruments = WORKLOAD.instruments();
+        int instrument = IntStream.range(0, instruments.count())
+                .filter(each -> instruments.name(each).contains("-P") == isOption)
+                .findFirst()
+                .orElseThrow();
+        Reason reason = Reason.of(Reason.Cause.SUSPECT_FILL).withInstrument(instruments.name(instrument));
+        List<Answer> export = new ArrayList<>(export(schedule, _ -> 1));
+        Answer sound = export.getFirst();
+        Margin flagged = new Margin(sound.margin().equity(), sound.margin().requirement(), true, false)
+                .withReasons(List.of(reason));
+        export.set(0, new Answer(sound.account(), flagged, sound.tag(), 0, false));
+        Wrongs wrongs = new Wrongs();
+
+        new FinalState(WORKLOAD, List.of(run), List.of(), results.wasLateAtItsEvent()).compare("a", export, wrongs);
+
+        assertThat(wrongs.count()).isEqualTo(wrong);
+    }
+
     private static long wrongs(List<Run> runs, List<Answer> export) {
         Wrongs wrongs = new Wrongs();
-        new FinalState(WORKLOAD, runs, List.of()).compare("a", export, wrongs);
+        new FinalState(WORKLOAD, runs, List.of(), false).compare("a", export, wrongs);
         return wrongs.count();
     }
 
     private static List<Answer> export(LongToIntFunction timesApplied) {
-        Book book = openingBookAtClosingMarks();
+        return export(SCHEDULE, timesApplied);
+    }
+
+    private static List<Answer> export(Schedule schedule, LongToIntFunction timesApplied) {
+        Book book = openingBookAtClosingMarks(schedule);
         long fills = 0;
         for (Source source : Source.all()) {
-            for (FillStream fill = WORKLOAD.fills(SCHEDULE, source); fill.next(); ) {
+            for (FillStream fill = WORKLOAD.fills(schedule, source); fill.next(); ) {
                 for (int left = timesApplied.applyAsInt(fills++); left > 0; left--) {
                     book.fill(
                             fill.account(),
@@ -113,9 +154,9 @@ class FinalStateTest {
                 .toList();
     }
 
-    private static Book openingBookAtClosingMarks() {
-        PricePaths prices = WORKLOAD.prices(SCHEDULE);
-        Valuer closing = new Valuer(WORKLOAD, instrument -> prices.cents(instrument, SCHEDULE.closingNs()));
+    private static Book openingBookAtClosingMarks(Schedule schedule) {
+        PricePaths prices = WORKLOAD.prices(schedule);
+        Valuer closing = new Valuer(WORKLOAD, instrument -> prices.cents(instrument, schedule.closingNs()));
         Book book = new Book();
         book.activate(Version.CURRENT);
         for (int i = 0; i < SHAPE.instruments(); i++) {

@@ -32,6 +32,24 @@ class SilentOptionsTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, true", "30, false"})
+    void soAreTheDoubtsOnAQuoteThatTrailsItsIndex(long ticksEachPerS, boolean areExpected) {
+        Load load = new Load(0, ticksEachPerS * instruments.count(), 0);
+        SilentOptions expected = new SilentOptions(workload, new Schedule(3, Day.CRASH, true, 0, 4, List.of(load)));
+        int option = IntStream.range(instruments.options.first(), instruments.options.end())
+                .filter(each -> instruments.indexes.holds(instruments.underlying(each)) && !instruments.isSilent(each))
+                .findFirst()
+                .orElseThrow();
+
+        for (Reason.Cause cause :
+                List.of(Reason.Cause.CONTRADICTED_RATES, Reason.Cause.LAGGING_OPTION, Reason.Cause.UNQUOTED_OPTION)) {
+            Reason reason = Reason.of(cause).withInstrument(instruments.name(option));
+            assertThat(expected.explains(reason)).isEqualTo(areExpected);
+            assertThat(expected.explainsAtClose(reason)).isFalse();
+        }
+    }
+
     private Reason suspect(int instrument) {
         return Reason.of(Reason.Cause.SUSPECT_MARK).withInstrument(instruments.name(instrument));
     }
