@@ -7,6 +7,7 @@ import time
 import unittest
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import patch
 
 from shortfall.answers import Json
 
@@ -25,6 +26,9 @@ def answer(position: int, *, short: bool = False, incomplete: bool = False) -> J
 
 class StandIn:
     def __init__(self, test: unittest.TestCase) -> None:
+        # No stand-in goes dark. A client that left one for being slow would lose its queued events.
+        for limit in "client.SILENCE_S", "stream.SILENCE_S", "sites.PROBE_S":
+            test.enterContext(patch(f"shortfall.{limit}", 60))
         self.answer = answer(1)
         self.freshness = FRESH
         self.is_ready = True

@@ -17,6 +17,7 @@ FRESH = {"price_age_ms": 0, "stale": False, "reasons": []}
 
 class OrderTest(unittest.TestCase):
     def setUp(self) -> None:
+        self.enterContext(patch("shortfall.client.SILENCE_S", 600))
         self.position = 1
         self.stale = False
         self.before_reply: list[Callable[[], object]] = []
@@ -101,7 +102,7 @@ class OrderTest(unittest.TestCase):
 
         self.before_reply.append(overtake)
 
-        with patch("shortfall.answers.FRESH_MS", 600_000), patch("shortfall.client.SILENCE_S", 600):
+        with patch("shortfall.answers.FRESH_MS", 600_000):
             late = self.client.shortfalls().accounts[0]
 
         self.assertEqual((late.position, late.stale), (2, False))

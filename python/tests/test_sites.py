@@ -2,7 +2,6 @@
 
 import itertools
 import unittest
-from unittest.mock import patch
 
 from shortfall import Changed, Client
 from stand_in import StandIn, answer
@@ -10,8 +9,6 @@ from stand_in import StandIn, answer
 
 class SitesTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.enterContext(patch("shortfall.client.SILENCE_S", 60))
-        self.enterContext(patch("shortfall.sites.PROBE_S", 60))
         self.home, self.away = StandIn(self), StandIn(self)
         self.away.answer = answer(2, short=True)
         self.client = self.enterContext(Client([self.home.url, self.away.url], "secret"))

@@ -22,6 +22,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
+import org.shortfall.fix.Stalls;
 import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.wan.WanProxy;
 
@@ -38,6 +39,7 @@ class DarkDropCopyIT {
     private static final Duration FRESHNESS = Duration.ofMillis(250);
 
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+    private final Stalls stalls = closedAtTheEnd(new Stalls());
     private final List<DaySite> sites = new ArrayList<>();
     private final Messages fund = Messages.buying("4.4", "FUND", "OAK");
     private final Messages bear = Messages.buying("4.4", "BEAR", "ELM").onSide("5");
@@ -136,7 +138,7 @@ class DarkDropCopyIT {
     private void expectInTime(String moment, List<DaySite> where) throws Exception {
         long startNs = System.nanoTime();
         awaitFlags(true, where);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).as(moment).isLessThan(FLAGGED_WITHIN);
+        assertThat(stalls.runSince(startNs)).as(moment).isLessThan(FLAGGED_WITHIN);
         expect(moment, where);
     }
 

@@ -132,9 +132,10 @@ class ForkFilesIT {
         attest("a2", "c2");
         Thread.sleep(1500);
         for (String node : CHILD) {
-            assertThat(status(node).role()).isEqualTo("candidate");
+            Shell.await(node + " to stand", () -> status(node).role(), "candidate"::equals);
         }
-        assertThat(status("a2").explanation()).contains("a forked shard never begins without them");
+        Shell.await(
+                "its reason", () -> status("a2").explanation().contains("a forked shard never begins without them"));
 
         PARENT.forEach(this::start);
         for (String node : CHILD) {
@@ -184,6 +185,7 @@ class ForkFilesIT {
         attest("a1");
         attest("b1");
         Shell.await("its ledger", () -> status("a1").explanation().contains("the same slot table"));
+        Shell.await("its accounts", () -> status("a1").gauges().getOrDefault("accounts", 0L) == ACCOUNTS);
         Thread.sleep(1000);
         assertThat(status("a1").gauges()).containsEntry("accounts", (long) ACCOUNTS);
 

@@ -52,7 +52,11 @@ final class InProcessCluster {
                 .build();
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+            return Shell.await(
+                            "the node to take " + kind,
+                            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+                            reply -> reply.statusCode() != 503)
+                    .body();
         }
     }
 

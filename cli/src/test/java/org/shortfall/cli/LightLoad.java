@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
@@ -11,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.StreamEvent;
+import org.shortfall.fix.Stalls;
 import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
@@ -25,20 +27,27 @@ final class LightLoad implements AutoCloseable {
     private static final long PRICE = 10 * Decimals.ONE;
     private static final long PAUSE_NS = 10_000_000;
 
+    /** A stall can cost an election, and leaves queues to drain. */
+    private static final Duration RECOVERY = Duration.ofSeconds(1);
+
     /** Whatever a user should not have seen, since {@link #watch}. */
     final Queue<String> complaints = new ConcurrentLinkedQueue<>();
 
     final AtomicLong fills = new AtomicLong();
     final AtomicInteger oldestAgeMs = new AtomicInteger();
+    final AtomicInteger staleAfterStalls = new AtomicInteger();
 
     private final String site;
     private final ShortfallClient client;
+    private final Stalls stalls;
     private final List<Thread> threads;
+    private volatile boolean hasBeenFresh;
     private volatile long troubleAtNs = System.nanoTime();
     private volatile boolean watching;
     private volatile boolean stopped;
 
-    LightLoad(String site, ShortfallClient client) {
+    LightLoad(String site, ShortfallClient client, Stalls stalls) {
+        this.stalls = stalls;
         this.site = site;
         this.client = client;
         client.submitAll(List.of(Instrument.stock("ACME", PRICE), new Account(site, Method.RULES, BigDecimal.ZERO)))
@@ -48,13 +57,14 @@ final class LightLoad implements AutoCloseable {
         threads = List.of(repeat(() -> publish(feed)), repeat(this::trade));
     }
 
-    /** Since the last stale answer. A new cluster has some, until its feeds have started. */
+    /** Since the last stale answer that no stall explains. A new cluster has some, until its feeds have started. */
     long calmForNs() {
-        return System.nanoTime() - troubleAtNs;
+        return hasBeenFresh ? System.nanoTime() - troubleAtNs : 0;
     }
 
     void watch() {
         oldestAgeMs.set(0);
+        staleAfterStalls.set(0);
         watching = true;
     }
 
@@ -92,8 +102,12 @@ final class LightLoad implements AutoCloseable {
 
     private void checkAge(boolean stale, int ageMs, Object seen) {
         oldestAgeMs.accumulateAndGet(ageMs, Math::max);
-        if (stale) {
+        if (!stale) {
+            hasBeenFresh = true;
+        } else if (stalls.lostSince(System.nanoTime() - RECOVERY.toNanos()).isZero()) {
             complain(seen);
+        } else {
+            staleAfterStalls.incrementAndGet();
         }
     }
 

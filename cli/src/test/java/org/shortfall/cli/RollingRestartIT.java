@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.fix.Stalls;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.local.NodeProcess;
 import org.shortfall.harness.wan.WanProfile;
@@ -33,11 +34,12 @@ class RollingRestartIT {
 
     @Test
     void noUserSeesAStaleAnswerOrLosesOrDoublesAFill(@TempDir Path folder) throws Exception {
-        try (LocalCluster cluster =
+        try (Stalls stalls = new Stalls();
+                LocalCluster cluster =
                         LocalCluster.start(new LocalCluster.Options(SHORTFALL, folder, 1, false, WanProfile.KESTREL));
-                LightLoad a = new LightLoad("a", cluster.openClient("a"));
-                LightLoad b = new LightLoad("b", cluster.openClient("b"));
-                LightLoad c = new LightLoad("c", cluster.openClient("c"))) {
+                LightLoad a = new LightLoad("a", cluster.openClient("a"), stalls);
+                LightLoad b = new LightLoad("b", cluster.openClient("b"), stalls);
+                LightLoad c = new LightLoad("c", cluster.openClient("c"), stalls)) {
             List<LightLoad> sites = List.of(a, b, c);
             awaitReady(cluster, cluster.nodes().getFirst());
             Shell.await("fresh answers", () -> sites.stream().allMatch(site -> site.calmForNs() > CALM.toNanos()));
@@ -54,7 +56,8 @@ class RollingRestartIT {
             for (LightLoad site : sites) {
                 long fillsBefore = site.fills.get();
                 Shell.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
-                System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms");
+                System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms, "
+                        + site.staleAfterStalls + " stale after stalls");
             }
             assertThat(sites.stream().flatMap(site -> site.complaints.stream()))
                     .as(logsOf(cluster))

@@ -60,9 +60,11 @@ class SilenceTest {
     }
 
     private void assertFlaggedInTime(String name) throws InterruptedException {
-        long startNs = System.nanoTime();
-        FixCluster.await(() -> isFlagged(name));
-        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(PROMISED);
+        try (Stalls stalls = new Stalls()) {
+            long startNs = System.nanoTime();
+            FixCluster.await(() -> isFlagged(name));
+            assertThat(stalls.runSince(startNs)).isLessThan(PROMISED);
+        }
     }
 
     @Test

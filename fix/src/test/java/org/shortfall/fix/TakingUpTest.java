@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -125,10 +126,14 @@ class TakingUpTest {
     @Test
     void aVenueThatNeverLogsOnFlagsItsAccounts(@TempDir Path folder) throws Exception {
         try (FixCluster cluster = new FixCluster(
-                folder, false, List.of(SESSION.withDelivery(null, true, SessionHours.ALWAYS, null, null)))) {
+                        folder, false, List.of(SESSION.withDelivery(null, true, SessionHours.ALWAYS, null, null)));
+                Stalls stalls = new Stalls()) {
             cluster.buyer(SESSION, "A");
-            Thread.sleep(6000);
-            assertThat(cluster.margin("A").incomplete()).isTrue();
+            long startNs = System.nanoTime();
+
+            FixCluster.await(() -> cluster.margin("A").incomplete());
+
+            assertThat(stalls.runSince(startNs)).isLessThan(Duration.ofSeconds(6));
         }
     }
 

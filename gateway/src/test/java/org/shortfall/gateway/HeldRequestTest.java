@@ -3,10 +3,13 @@ package org.shortfall.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -88,15 +91,30 @@ class HeldRequestTest {
         return new Socket(node.getHost(), node.getPort());
     }
 
-    /** Returns the status. Single quotes in the body stand for double ones. */
+    /** Returns the status, once the node takes the request. Single quotes in the body stand for double ones. */
     private static int post(Socket socket, String path, String body) throws IOException {
-        socket.getInputStream().skipNBytes(socket.getInputStream().available());
+        HttpCluster.Result result;
+        do {
+            result = postOnce(socket, path, body);
+        } while (result.isOfStall());
+        return result.status();
+    }
+
+    private static HttpCluster.Result postOnce(Socket socket, String path, String body) throws IOException {
         socket.getOutputStream()
                 .write(("POST /v1/" + path
                                 + " HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer admin\r\nContent-Length: "
                                 + body.length() + "\r\n\r\n" + body.replace('\'', '"'))
                         .getBytes(UTF_8));
-        String start = new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
-        return Integer.parseInt(start.substring("HTTP/1.1 ".length()));
+        StringBuilder head = new StringBuilder();
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) in.readUnsignedByte());
+        }
+        Matcher fields =
+                Pattern.compile("(?is)HTTP/1.1 (\\d+).*content-length: (\\d+)").matcher(head);
+        assertThat(fields.find()).as("%s", head).isTrue();
+        return new HttpCluster.Result(
+                Integer.parseInt(fields.group(1)), new String(in.readNBytes(Integer.parseInt(fields.group(2))), UTF_8));
     }
 }

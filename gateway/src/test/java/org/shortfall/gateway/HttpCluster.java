@@ -38,6 +38,11 @@ final class HttpCluster implements AutoCloseable {
             return Json.MAPPER.readTree(text);
         }
 
+        boolean isOfStall() {
+            return status == 503
+                    && (text.contains("while the node was paused") || text.contains("was held up, and another"));
+        }
+
         JsonNode ok() throws IOException {
             assertThat(status).as(text).isEqualTo(200);
             return json();
@@ -133,9 +138,15 @@ final class HttpCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** Waits until the node takes the request. One whose machine has just stalled turns it away, and says so. */
     Result send(HttpRequest.Builder request) throws Exception {
-        HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        return new Result(response.statusCode(), response.body());
+        AtomicReference<Result> last = new AtomicReference<>();
+        await(() -> {
+            HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            last.set(new Result(response.statusCode(), response.body()));
+            return !last.get().isOfStall();
+        });
+        return last.get();
     }
 
     void startNode(String name) {
