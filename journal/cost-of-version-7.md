@@ -25,4 +25,18 @@ One run of the new code fell behind while its host kept the cores waiting far lo
 | 2925636e | 398,369 | 2,998 | 87 | 627 | 233 | 0.078% | 45 |
 | 410b0acc | 399,716 | 2,704 | 72 | 164 | 171 | 0 | 30 |
 
-Numbered fills, FIX and the crash have not been compared. Nor have two costs that this case does not meet: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, and the test for early exercise where an underlying states rates.
+FIX has not been compared. Nor have two costs that this case does not meet: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, and the test for early exercise where an underlying states rates.
+
+## Numbered fills and the crash
+
+We ran `bench --scale 1 --seconds 40` and `bench --scale 1 --seconds 30 --day crash` with 2925636e and 7e750aed in turn, three times each. All twelve runs took 399,000 fills a second or more, with no wrong answer.
+The table has medians and ranges. The host disturbed two of the later commit's peaks and one of the earlier commit's crashes.
+
+| Day | Commit | CPU for a fill, ns | CPU for an epoch, ms | Fill p99, ms |
+|---|---|---|---|---|
+| Peak | 2925636e | 2,289 (2,280 to 2,314) | 68.1 (66.5 to 68.1) | 54 (54 to 61) |
+| Peak | 7e750aed | 2,320 (2,255 to 2,354) | 69.8 (69.2 to 70.4) | 77 (61 to 79) |
+| Crash | 2925636e | 2,315 (2,181 to 2,367) | 71.1 (70.5 to 76.5) | 216 (77 to 225) |
+| Crash | 7e750aed | 2,302 (2,264 to 2,377) | 70.2 (68.3 to 73.4) | 63 (56 to 99) |
+
+An epoch at the peak costs about 2% more. No other cost in CPU shows.

@@ -50,7 +50,7 @@ final class ClusterClient implements ShortfallClient {
         inbox = new Inbox(context.loop(), dispatcher::flush);
         inputs = new Window(context, inbox, "inputs");
         reads = new Window(context, inbox, "reads");
-        stretches = new Stretches(inputs, inbox, context.cluster().shardCount() > 1);
+        stretches = new Stretches(inputs, inbox, context.cluster().shardCount() > 1, context.timeoutNs());
         ended = new CompletableFuture<>();
         scope = Scope.EVERYTHING;
         // The first flush starts the timer, which dials the nodes.

@@ -25,15 +25,23 @@ import org.shortfall.model.Trade;
  * stretch of them waits for the inputs before it, and those after it wait for the stretch. The bust or correction of a numbered
  * fill takes effect only once its original has been looked up, so an input that may depend on it waits for its acknowledgement, even
  * in a later call. Whatever the same thread submits meanwhile waits behind them. Other threads' calls do not.
+ *
+ * <p>Once a stretch has failed as unavailable, those that have waited for a whole timeout and would hold up others fail unsent.
+ * Otherwise each would add a timeout to the wait of a healthy shard's fills.
  */
 final class Stretches {
     /** Part of a list that has room in the window. It waits for the end of {@code before}, if there is one. */
     private record Run(
-            @Nullable Stretch before, @Nullable Stretch own, Runnable send, Consumer<ShortfallException> fail) {}
+            @Nullable Stretch before,
+            @Nullable Stretch own,
+            long sinceNs,
+            Runnable send,
+            Consumer<ShortfallException> fail) {}
 
     private final Window window;
     private final Inbox inbox;
     private final boolean hasSeveralShards;
+    private final long timeoutNs;
 
     /** Only for the loop. No queue is empty. */
     private final Map<Thread, Queue<Run>> waiting = new HashMap<>();
@@ -41,7 +49,8 @@ final class Stretches {
     /** Only for the loop: by caller and account, how many stretches have amendments on their way. No map is empty. */
     private final Map<Thread, Map<String, Integer>> amending = new HashMap<>();
 
-    Stretches(Window window, Inbox inbox, boolean hasSeveralShards) {
+    Stretches(Window window, Inbox inbox, boolean hasSeveralShards, long timeoutNs) {
+        this.timeoutNs = timeoutNs;
         this.hasSeveralShards = hasSeveralShards;
         this.window = window;
         this.inbox = inbox;
@@ -87,13 +96,14 @@ final class Stretches {
                     .add(new Run(
                             before,
                             own,
+                            System.nanoTime(),
                             () -> run.start(offset + from, offset + to, acks),
                             failure -> IntStream.range(0, to - from).forEach(index -> acks.onFailure(index, failure))));
-            release(caller);
+            release(caller, false);
         });
     }
 
-    private void release(Thread caller) {
+    private void release(Thread caller, boolean dropsOverdue) {
         for (Queue<Run> runs; (runs = waiting.get(caller)) != null; ) {
             Stretch before = runs.element().before;
             Stretch own = runs.element().own;
@@ -105,6 +115,14 @@ final class Stretches {
                 waiting.remove(caller);
             }
             ShortfallException failure = before == null ? null : before.endOfList();
+            if (failure == null
+                    && dropsOverdue
+                    && own != null
+                    && own.holdsUpOthers()
+                    && System.nanoTime() - next.sinceNs > timeoutNs) {
+                failure = ShortfallException.unavailable(
+                        "the input was not sent, as its time ran out behind an earlier one that failed");
+            }
             if (failure == null) {
                 if (own != null) {
                     own.start();
@@ -175,6 +193,10 @@ final class Stretches {
             taken = before == null ? new AtomicInteger() : before.taken;
         }
 
+        boolean holdsUpOthers() {
+            return !amended.isEmpty() || !isLast;
+        }
+
         boolean awaitsAmendment() {
             Map<String, Integer> counts = isStarted ? null : amending.get(caller);
             return counts != null && dependent.stream().anyMatch(input -> mayDependOn(counts.keySet(), input));
@@ -220,12 +242,12 @@ final class Stretches {
         }
 
         private void countEnd() {
-            if (open.decrementAndGet() == 0 && (!amended.isEmpty() || !isLast)) {
+            if (open.decrementAndGet() == 0 && holdsUpOthers()) {
                 inbox.offer(() -> {
                     if (isStarted) {
                         countAmendments(-1);
                     }
-                    release(caller);
+                    release(caller, ShortfallException.is(ShortfallException.Reason.UNAVAILABLE, failed));
                 });
             }
         }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -94,7 +95,8 @@ final class ReadEndpoints {
                 .read(account, call.consistency())
                 .thenCompose(seen -> seen.value().isPresent()
                         ? CompletableFuture.completedFuture(answer(seen.map(Optional::get)))
-                        : noSuchAccount(call, account));
+                        : confirmAbsence(
+                                call.view(firmWide), firmWide.cluster().shardOf(account), account, call.consistency()));
     }
 
     /** This is the hottest reply, so its fields are written with no map between. */
@@ -115,14 +117,23 @@ final class ReadEndpoints {
                 : "it is out of touch with its shard's leader";
     }
 
-    /** A read that finds nothing has no envelope, so a query that finds nothing is asked for one. */
-    private CompletableFuture<HttpReply> noSuchAccount(HttpCall call, String account) {
-        return askAbout(call, new Query.Terms(List.of()))
-                .thenApply(seen -> seen.behind().values().stream()
-                                .anyMatch(reason -> reason.cause() != Reason.Cause.SHARD_FULL)
-                        ? HttpFailure.busy("this node knows of no account " + account + ", but " + whyBehind(seen))
-                        : new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account))
-                .thenApply(HttpFailure::reply);
+    /**
+     * A read that finds nothing has no envelope, so a query that finds nothing is asked for one. The node may have caught up
+     * between the two, so only a read from that envelope's position on shows that there is no such account.
+     */
+    static CompletableFuture<HttpReply> confirmAbsence(
+            ShortfallClient view, int shard, String account, Consistency consistency) {
+        return view.query(shard, new Query.Terms(List.of()), consistency).thenCompose(node -> {
+            if (node.behind().values().stream().anyMatch(reason -> reason.cause() != Reason.Cause.SHARD_FULL)) {
+                return CompletableFuture.completedFuture(
+                        HttpFailure.busy("this node knows of no account " + account + ", but " + whyBehind(node))
+                                .reply());
+            }
+            return view.read(account, Consistency.after(node.token()))
+                    .thenApply(seen -> seen.value().isPresent()
+                            ? answer(seen.map(Optional::get))
+                            : new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account).reply());
+        });
     }
 
     private CompletableFuture<HttpReply> detail(HttpCall call) {
