@@ -87,6 +87,10 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
             ),
             r,
         )
+        if "?" not in r["mode"]:  # Otherwise an old tag could excuse a missing action below.
+            saved = [a for a in H["actions"] if a["instrument"] == name and a["t1"] < r["t0"]]
+            least = max([reached(a["token"], r["shard"]) for a in saved], default=0)
+            expect("Ordered: a read with no token sees every saved action", r["position"] >= least, least, r)
         # An action whose time had come, and that this tag may lack. The manual says that such answers are wrong.
         if any(
             T0 + a["at"] <= r["t1"]

@@ -27,7 +27,8 @@ def value(r: Json) -> tuple[Any, ...]:
 def awaits_span_file(H: Json, r: Json) -> bool:
     """upgrading.md: the holders of a SPAN file's contracts are flagged from the start of version 7 until it is loaded again."""
     upgrade = H["upgrade"]
-    if "active" not in upgrade:
+    may_hold = r["held"] if "held" in r else H["accounts"].get(r["account"], ("", []))[1]
+    if "active" not in upgrade or not any(name.startswith("OIL") for name in may_hold):
         return False
     loaded = min([op["t1"] for op in H["spans"] if op["t1"] and op["t0"] > upgrade["active"]], default=INF)
     return bool(upgrade["may_be_active"] < r["time"].timestamp() < loaded)
@@ -40,6 +41,7 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
     check_venues(H, expect, count, by_account)
     check_tokens(H, expect, count)
     check_streams(H, expect, count)
+    check_session(H, expect)
     count["Nodes: no node logs an error"] += 1
     for node, line in H["logs"]:
         if "may be lost" not in line and "has been replaced" not in line:
@@ -528,8 +530,6 @@ def check_streams(H: Json, expect: Expect, count: Counter[str]) -> None:
     spans: list[Any] = []
     span: tuple[str, int, list[Any]]
     for who, events in H["streams"].items():
-        if who == "session":
-            continue  # Its client also reads, and so may restate an account in place of an event.
         open_: dict[int, Any] = {}
         for e in events:
             count[f"  stream {e['type']}"] += 1
@@ -551,7 +551,7 @@ def check_streams(H: Json, expect: Expect, count: Counter[str]) -> None:
                 spans.append(span)
             elif e["shard"] not in open_:
                 expect("Stream: an event follows its shard's list", False, who, e)
-            else:
+            elif who != "session":  # check_session judges these, as a read's answer may take an event's place.
                 short, doubtful, span = open_[e["shard"]]
                 crossed = e["type"] in ("enter", "leave")
                 expect(
@@ -578,3 +578,35 @@ def check_streams(H: Json, expect: Expect, count: Counter[str]) -> None:
             )
             count["  events compared"] += len(a)
             expect("Stream: the same events for every subscriber", a == b, who, other, s, sorted(set(a) ^ set(b))[:3])
+
+
+def check_session(H: Json, expect: Expect) -> None:
+    """python-client.md, "The stream": a client that also reads never goes back, and lacks only the events that a read overtook."""
+    newest: Counter[str] = Counter()
+    overtaken, seen = defaultdict(list), set()
+    stretches: dict[int, list[list[int]]] = defaultdict(list)  # By shard, the positions of the events after each list.
+    for e in H["streams"]["session"]:
+        if e["type"] == "list":
+            stretches[e["shard"]].append([])
+        elif "account" in e and stretches[e["shard"]]:
+            account, at = e["account"], e["position"]
+            expect(
+                "Ordered: no event is older than its client's earlier answers",
+                at >= newest[account],
+                newest[account],
+                e,
+            )
+            if at > newest[account]:
+                stretches[e["shard"]][-1].append(at)
+            if "read_at" in e:
+                overtaken[account].append(range(at, e["read_at"] + 1))
+            newest[account] = max(at, newest[account], e.get("read_at", 0))
+            seen.add((account, e["type"], at))
+    for e in (e for e in H["streams"]["steady"] if "account" in e):
+        account, at = e["account"], e["position"]
+        if any(x and x[0] < at < x[-1] for x in stretches[e["shard"]]):
+            expect(
+                "Stream: a client that reads has every event that no read overtook",
+                (account, e["type"], at) in seen or any(at in x for x in overtaken[account]),
+                e,
+            )

@@ -31,8 +31,8 @@ def unflag(*answers: Json) -> None:
         r.update(incomplete=False, reasons=[x for x in r["reasons"] if "incomplete" not in str(x)])
 
 
-def events(H: Json) -> list[Json]:
-    return [e for e in H["streams"]["moving"] if e["type"] == "enter"]
+def events(H: Json, who: str = "moving") -> list[Json]:
+    return [e for e in H["streams"][who] if e["type"] == "enter"]
 
 
 def book_statement_twice(H: Json) -> None:
@@ -75,11 +75,17 @@ MARGINS: Spoils = {
         lambda H: unflag(*(r for r in H["reads"] if r["account"][0] == "V")),
     ),
     "an event is missed": ("Stream: events alternate", lambda H: H["streams"]["moving"].remove(events(H)[5])),
+    "a client that reads misses an event": (
+        "Stream: a client that reads",
+        lambda H: H["streams"]["session"].remove(events(H, "session")[8]),
+    ),
+    "an event is older than a read": ("Ordered: no event", lambda H: events(H, "session")[0].update(read_at=1 << 60)),
     "a dead token works": ("Tokens: a revoked", lambda H: H["scoped"].append((0, "a1", "dead", "/v1/export", 200, []))),
     "a what-if is wrong": ("Desk: a ", lambda H: add(H["supposed"][0], "requirement", 1)),
 }
 FEEDS: Spoils = {
     "a dividend is missing": ("Actions: equity", lambda H: add(read(H, "H1-ACT", fresh, 5), "equity", -200)),
+    "an old tag lacks an action": ("Ordered: a read", lambda H: final(H, "H1-ACT").update(position=1)),
     "a refused tick is used": ("Exact: a mark", lambda H: read(H, "H1-PLAIN", fresh).update(equity="-390000")),
     "a tick is missing": (
         "Fresh: a fresh answer",
@@ -100,5 +106,15 @@ FEEDS: Spoils = {
     "a recovered answer is not marked": (
         "Recovery: every",
         lambda H: read(H, "H", lambda r: "recovered" in str(r), 0).update(stale=False),
+    ),
+}
+FLOOD: Spoils = {
+    "a fill is lost": ("Saved: the final", lambda H: add(final(H, "F"), "equity", -1)),
+    "a fill counts twice": ("Saved: a read", lambda H: add(read(H, "F"), "equity", 1)),
+    "a plain account is flagged": ("Honest", lambda H: read(H, "F").update(incomplete=True)),
+    "a conflict has no flag": ("Honest", lambda H: unflag(final(H, "CLASH"))),
+    "a repeat is saved": (
+        "Saved: the outcomes",
+        lambda H: next(x for x in H["calls"] if x["what"] == "repeat").update(got={"saved": 1}),
     ),
 }

@@ -53,6 +53,7 @@ def chosen() -> list[str]:
 def step_clock(kind: str, shard: int, node: str) -> str:
     """One site's wall clock is stepped, and later stepped back."""
     ms, names = rnd.choice([-1, 1]) * rnd.choice([400, 5000, 3600000, 90000000]), rnd.choice([[node], c.beside(node)])
+    R.stepped_until |= dict.fromkeys(names, INF)
     c.disk_fault(names, "clock", str(ms))
     said = ""
     if kind == "clock-start":
@@ -67,6 +68,7 @@ def step_clock(kind: str, shard: int, node: str) -> str:
         pause([c.leader(shard)], 1)
         time.sleep(2)
     c.disk_fault(names, "clock", "0")
+    R.stepped_until |= dict.fromkeys(names, now() + 0.5)  # The preloaded library takes a moment to notice.
     return f"{kind} {ms} ms at {names} {said}"
 
 

@@ -324,6 +324,7 @@ def subscriber(
                     if reads and r.random() < 0.05:  # What the stream has shown, the same client's reads show too.
                         try:
                             a = py.read(e.answer.account)
+                            events[-1]["read_at"] = a.position
                             if a.position < e.answer.position:
                                 H["bad"].append(f"Ordered: a read {a} is older than the same client's event {e}")
                         except shortfall.Unavailable:
@@ -357,6 +358,11 @@ def scoped(r: random.Random) -> None:
     ]
     dead: list[tuple[str, Collection[str]]] = []
     number = itertools.count()
+    expiring: set[str] = set()
+
+    def may_misjudge(node: str, secret: str, since: float) -> bool:
+        """operations.md, "Expiry": each node goes by its own clock."""
+        return secret in expiring and R.stepped_until.get(node, 0) > since
 
     def use(secret: str, state: str, path: str, excused: Collection[str] = ()) -> None:
         node, t = r.choice(c.names), now()
@@ -376,7 +382,7 @@ def scoped(r: random.Random) -> None:
                 timeout=1,
                 secret=secret,
             )
-        if node not in excused:
+        if node not in excused and not may_misjudge(node, secret, t):
             H["scoped"].append(
                 (
                     t,
@@ -393,8 +399,7 @@ def scoped(r: random.Random) -> None:
     for n in itertools.count():
         if not R.running:
             return
-        # A token expires by the clock of the node that is asked.
-        expires = now() + 6 if n % 3 == 2 and "clock" not in args.faults else None
+        expires = now() + 6 if n % 3 == 2 else None
         status, issued = c.call(
             r.choice(c.names),
             "/v1/tokens",
@@ -409,7 +414,9 @@ def scoped(r: random.Random) -> None:
         if status != 200:
             time.sleep(0.3)
             continue
-        streams = held_open(issued["secret"])
+        if expires:
+            expiring.add(issued["secret"])
+        opened, streams = now(), held_open(issued["secret"])
         for path in r.sample(paths, len(paths)):
             use(issued["secret"], "live" if not expires or now() < expires - 1.2 else "either", path)
             if dead:
@@ -427,7 +434,11 @@ def scoped(r: random.Random) -> None:
                 "revoke",
             )
             dead.append((issued["secret"], done["unconfirmed_nodes"]))
-        H["open_streams"] += [(expires or now(), x) for x in streams if x["node"] not in dead[-1][1]]
+        H["open_streams"] += [
+            (expires or now(), x)
+            for x in streams
+            if x["node"] not in dead[-1][1] and not may_misjudge(x["node"], issued["secret"], opened)
+        ]
 
 
 def desk(r: random.Random) -> None:

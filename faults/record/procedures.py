@@ -111,7 +111,7 @@ def reshard() -> str:
     until(lambda: c.cli("reshard", "--shards", 2).returncode == 0, 40, "reshard was refused")
     c.add_shard()
     time.sleep(rnd.choice([0, 1, 2, 3]))
-    return "reshard " + disks.storm(rnd, 8)
+    return "reshard " + disks.storm(rnd, 10)
 
 
 def upgrade_steps() -> list[str]:

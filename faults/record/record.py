@@ -1,6 +1,6 @@
 """Records the clients of a three-site cluster under faults, and then checks the record (check.py).
 
-    python3 record.py --seed N --seconds S [--load ledgers|margins|feeds] [--faults a,b] [--save FILE]
+    python3 record.py --seed N --seconds S [--load ledgers|margins|feeds|flood] [--faults a,b] [--save FILE]
 
 Run it from the project's root. It exits with 1 if a promise broke, and with 2 if the recorder itself failed. It takes up to 96 ports from BASE_PORT.
 The seed fixes the requests and the faults, but not their timing. README.md lists the options, the faults and the checks.

@@ -140,7 +140,7 @@ class Cluster:
         self.helpers: list[subprocess.Popen[Any]] = []
         self.proxies: list[subprocess.Popen[str]] = []
         self.tags: list[str] = []
-        self.next_port, self.link_lock = self.port + 12 * (shards + grows) + len(self.witnesses), threading.Lock()
+        self.next_port, self.link_lock = self.port + (12 + 6 * witnesses) * self.final_shards, threading.Lock()
         self.closed, self.trading_ended, self.local = False, False, threading.local()
 
     def __enter__(self) -> "Cluster":
@@ -262,13 +262,16 @@ class Cluster:
 
     def add_shard(self) -> None:
         """Starts the nodes that `reshard` has added."""
-        nodes = tomllib.loads((self.dir / "cluster.toml").read_text())["nodes"]
-        added = {x["name"]: x["peer_port"] for x in nodes if x["name"] not in self.names}
+        config = tomllib.loads((self.dir / "cluster.toml").read_text())
+        nodes, witnesses = config["nodes"], config.get("witnesses", [])
+        added = {x["name"]: x["peer_port"] for x in nodes + witnesses if x["name"] not in self.voters}
+        self.witnesses = [x["name"] for x in witnesses]
         self.base |= added
         self._route(list(added))
         for name in added:
             self.start(name)
-        self.names = self.voters = [*self.names, *added]
+        self.names = [x["name"] for x in nodes]
+        self.voters = self.names + self.witnesses
         self.shards += 1
 
     def name_b1(self, shift: int) -> None:

@@ -14,7 +14,7 @@ from rig import Cluster, INF, Json, ROOT, iso, now, shard_of, until
 
 
 ap = argparse.ArgumentParser()
-ap.add_argument("--load", choices=["ledgers", "margins", "feeds"], default="ledgers")
+ap.add_argument("--load", choices=["ledgers", "margins", "feeds", "flood"], default="ledgers")
 for name, default in dict(
     shards=2,
     seconds=120,
@@ -35,8 +35,8 @@ ap.add_argument("--witnesses", action="store_true", help="nine voters for each s
 ap.add_argument("--tls", action="store_true", help="TLS on every connection")
 ap.add_argument("--reshard", action="store_true", help="one shard becomes two")
 args = ap.parse_args()
-if args.reshard and (args.load == "ledgers" or args.witnesses or args.shards != 2):
-    ap.error("--reshard needs three voters, two shards, and a load with no Java client")
+if args.reshard and (args.load == "ledgers" or args.shards != 2):
+    ap.error("--reshard needs two shards, and a load with no Java client")
 if args.recover and args.load != "feeds":
     ap.error("--recover needs --load feeds, whose clients can send their inputs again")
 if args.upgrade_from and (args.reshard or args.recover):
@@ -130,6 +130,7 @@ R = SimpleNamespace(
     spawn=spawn,
     running=True,
     full_until=0,
+    stepped_until={},
     reading=True,
     subscribing=True,
     skip=args.skip.split(","),

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable
 from datetime import date, timedelta
 from typing import Any
 
-from rig import Json, iso, now, until
+from rig import INF, Json, iso, now, until
 from stage import H, args, c, spawn
 
 
@@ -21,6 +21,7 @@ def send(kind: str, row: Json | list[Json], r: random.Random, patient: bool = Fa
     """Until it is answered. Many calls are given up early, so that their copies come late."""
     t = now()
     for tries in range(1, 3000):
+        asked = now()
         status, reply = c.call(
             r.choice(c.names),
             "/v1/" + kind,
@@ -37,6 +38,16 @@ def send(kind: str, row: Json | list[Json], r: random.Random, patient: bool = Fa
                 kind=kind,
                 row=row,
             )
+            rec = H["recovery"] or {}
+            if (
+                not patient
+                and "is not defined" in ack.get("reason", "")
+                and rec.get("lost", INF) < now()
+                and asked < rec.get("resent", INF)
+            ):
+                # The recovered shard has lost that name, so the sender tries again once it is back.
+                until(lambda: "resent" in rec, 200, "the lost inputs were not sent again")
+                continue
             H["sent"].append(ack)
             return ack
         time.sleep(0.05)
@@ -453,7 +464,9 @@ def override_and_release(s: Story) -> None:
 def new_account(s: Story) -> None:
     """No node calls an account unknown once it has been saved."""
     a = s.account()
-    s.holds(404 not in (seen := s.everywhere(f"/v1/accounts/{a}")), "a saved account is never unknown", seen)
+    for mode in ("?stale=ok", ""):
+        seen = s.everywhere(f"/v1/accounts/{a}{mode}")
+        s.holds(404 not in seen, "a saved account is never unknown", (mode, seen))
 
 
 STORIES = [
