@@ -2,7 +2,7 @@
 
 A tester (a model) ran commit `b775914d` as real processes under faults, on five cores of a busy machine. Every run is here, in order, and no seed was run twice.
 R1 is a copy of [the recorder](../faults/record/README.md), with power cuts that drop unsynced writes. R2 uses the Python client, SPAN files, scoped tokens and venues that lose fills.
-R3 has faulty feeds, corporate actions and odd inputs. The flood outruns the leader's log, and checks totals, repeats and conflicts. The recorder now has R1 to R3 as its loads `ledgers`, `margins` and `feeds`. The flood is not in the repository.
+R3 has faulty feeds, corporate actions and odd inputs. The flood outruns the leader's log, and checks totals, repeats and conflicts. The recorder now has R1 to R3 as its loads `ledgers`, `margins` and `feeds`. The flood was lost, and the load `flood` was written in its place.
 
 | Seed | Recorder and voters | Faults | Reads | Verdict |
 |---|---|---|---|---|
@@ -31,7 +31,7 @@ No run lost or doubled a saved fill, apart from what the recovery lost and was s
 3. The checker was too strict. Tokens expired early or late at a node with a stepped clock, as [the manual](../docs/operations.md#expiry) says.
 4. The harness waited with no limit for a node to stop on SIGTERM while its reads hung. `StageThread.close` waits for the read, and had done so for over six minutes. The other two nodes had made their files again from the witnesses.
 5. One cause was the product's: 53 answers in shard 2 lacked actions that the recovered shard 1 had refused, 25 in all, most of them under symbols that it had lost. See the last bug below.
-   The checker wrongly judged 17 answers that lacked an action which had not come yet, or had been lost. It also forbade a 404 for a new account under `stale=ok`, which only a node that is out of touch promises to avoid. No fault had begun then.
+   The checker wrongly judged 17 answers that lacked an action which had not come yet, or had been lost. A 404 for a new account under `stale=ok` was put down to the checker too, but [that check was right](#checks-that-had-been-loosened).
 6. Not traced. A statement got no reply for about 50 s, so the run ended before its final exports. One node refused further statements for at least 30 s, as it was working on four, and the other two for about 10 s.
    The cores were only 6% idle, so it may have been starvation, but a stuck replay is not ruled out. No other check failed.
    A second look favours a stuck replay: in the last 73 s that node answered no stress or question about the past, while it gave exports within a second and its peers answered both. A wait that ends a run now dumps the nodes' stacks.
@@ -55,6 +55,52 @@ It had six cores, which also ran unit tests, and were 2% to 6% idle. Every run h
 8. The checker was too strict. A Python subscriber's event carried the answer of a read that had overtaken it, as [the manual](../docs/python-client.md#the-stream) says. The subscribers that are compared now make no reads.
 9. Not traced. The new shard's node at site c had caught up, but its answers were not fresh within 90 s, so the run ended before its final exports. That site's links kept timing out, which suggests starvation. No other check failed.
 10. Not traced. One of 43 fresh answers with a price by hand was asked for 172 ms after its `good_until`, where the checker allows 20 ms. The answer's own time was 26 ms before that.
+
+## Runs of `10be2c9c`
+
+A third tester (a model) had six cores, which were 7% to 26% idle. Every upgrade is from `2925636e`. Seeds 910002 to 910005 never started, as a port was taken.
+
+| Seed | Load, shards and voters | Faults | Reads | Verdict |
+|---|---|---|---|---|
+| 910001 | `feeds`, 2, 3 | Overlapping faults; a recovery of shard 1, which lost 35 inputs | 12,465 | **Failed** (11) |
+| 910006 | `flood`, 1, 9 | 7: a lone node, lost disks, power cuts at a chosen call | 658 | Held for 1.4 million fills |
+| 910008 | `margins`, 1, 3 | An upgrade | 18,807 | **Failed** (12) |
+| 910009 | `feeds`, 2, 3 | Pauses; a recovery of shard 1, which lost 37 inputs | 10,148 | Held |
+| 910013 | `margins`, 1, 3 | An upgrade | 21,843 | **Failed** (12) |
+| 910010 | `ledgers`, 1, 9, with TLS | A cut; four voters killed; a node lost with a site dark | 9,181 | Held |
+| 910007 | `flood`, 1 to 2, 9 | A lost disk, a kill and a pause; a reshard with overlapping faults | 228 | Held for 410,000 fills |
+| 910014 | `ledgers`, 1, 3 | An upgrade | 23,904 | Held |
+| 910015 | `feeds`, 2, 3 | An upgrade | 19,677 | **Failed** (13) |
+| 910011 | `ledgers`, 1, 3 | 6: a rotten snapshot, a damaged journal, old and full disks, a power cut, a cut | 17,457 | **Failed** (14) |
+| 910012 | `margins`, 1, 3, with TLS | 8: clocks stepped by up to an hour, a cut, damage to a running node's journal | 25,097 | Held |
+| 910016 | `feeds`, 1, 9 | A kill; a recovery, which lost 46 inputs | 9,108 | **Failed** (11) |
+| 910017 | `flood`, 1, 9, with TLS | An upgrade | 227 | Held for 400,000 fills |
+| 910018 | `feeds`, 1 to 2, 3 | | | No verdict: the recorder tried to pause a node of a shard that did not exist yet |
+| 910019 | `feeds`, 1 to 2, 3 | A lost disk; a reshard with overlapping faults | 6,578 | Held |
+| 910020 | `feeds`, 1, 3, with TLS | Two kills; a recovery, which lost 44 inputs | 10,242 | **Failed** (15) |
+
+11. The recorder's clients never resent what the recovered shard had refused for a name that it had lost: actions and an override in 910001, and a statement in 910016. They now do.
+12. The product's: **the replicas' states differed** once version 7 began, and a sound node rebuilt. In 910008 the shard also answered nothing for 10 s. No figure was wrong.
+    When a FIX venue had lost messages, `Coverage.settle` set a time under version 6, whose snapshots leave it out. So its value depended on when each node had last started.
+13. The checker holds version 6 to the rules of version 7. Eight repeats with an earlier time had no flag, all before the last node was upgraded. One answer on a dropped symbol was fresh, while its shard still had only old nodes.
+14. Partly traced. A second FIX copy lost its node before it had first caught up, and flagged every account for 16 s in which the main copy was up to date.
+    The two had logged on within a second, so the shard probably could not prove that the main one began first. With 3 s between the Logons, two trials raised no flag.
+15. The recorder's, and not mended. The story `dismissed` dismisses every doubt of its account. The recovery had lost that account, so the story dismissed its own waiting fill.
+
+### Checks that had been loosened
+
+The same tester compared the recorder with the three that it was merged from, function by function.
+
+| What was weaker | Judgement |
+|---|---|
+| A saved account could be unknown under `stale=ok` | Restored, as [a node that is out of touch answers 503](../docs/http.md#answers-and-read-tokens). It hid a bug: a node that resumed from a pause answered 404 for 6 of 11 new accounts |
+| The stream of a Python client that also reads was not checked for order or gaps | It may now never go back, and may lack only the events that a read overtook |
+| No token expired in a run with a stepped clock | They expire again. Only a node whose clock is stepped is excused |
+| Any account could say `span_overdue` in an upgrade | Only one that may hold the file's contracts can |
+| After a recovery, any tag before an action's could lack that action | That is right, as an answer reflects its tag. A read with no token must now be past every acknowledged action |
+| A reshard's overlapping faults lasted 8 s | They last 10 s again |
+| A cash break may flag an unpaid dividend | Kept, as the manual has that rule. The flag is never required, and its currency is not checked |
+| Each settled option has its own underlying | Kept, as options with the same terms rightly flag each other. But no run can now meet the bug of cause 7 |
 
 ## Bugs of the first runs
 

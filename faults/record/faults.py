@@ -166,7 +166,7 @@ def wipe_storm(node: str) -> str:
 
 
 def fault(kind: str) -> str:
-    shard, site, hold = rnd.randint(1, args.shards), rnd.choice("aabc"), rnd.choice([0.1, 0.3, 1, 2.5])
+    shard, site, hold = rnd.randint(1, c.shards), rnd.choice("aabc"), rnd.choice([0.1, 0.3, 1, 2.5])
     lead = c.leader(shard)
     node = rnd.choice([lead, lead, f"{rnd.choice('abc')}{shard}"])
     data = c.data(node)

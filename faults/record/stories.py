@@ -41,7 +41,7 @@ def send(kind: str, row: Json | list[Json], r: random.Random, patient: bool = Fa
             rec = H["recovery"] or {}
             if (
                 not patient
-                and "is not defined" in ack.get("reason", "")
+                and "is not defined" in ack.get("reason", reply.get("error", ""))
                 and rec.get("lost", INF) < now()
                 and asked < rec.get("resent", INF)
             ):
