@@ -32,6 +32,7 @@ import org.shortfall.model.Scenarios;
 import org.shortfall.model.Schedule;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Restoration;
@@ -134,6 +135,25 @@ class TwinAccountsTest {
         assertThat(objection(shards, "OTHER", "UNDEFINED")).isPresent();
         assertThat(objection(shards, "X").isEmpty())
                 .isEqualTo(FirmOrder.instrumentOf(inputs.getFirst()).isPresent());
+    }
+
+    @Test
+    void aLostRenameDoesNotHideALostRate() {
+        ShardPair shards = new ShardPair();
+        Input stock = Inputs.stock("OLD", 10);
+        Input rename = new SymbolChange("OLD", "NEW", 20 * SECOND, SymbolChange.Type.RENAME);
+        Input rate = Rows.terms("NEW long_rate=0.9 stated_at=20");
+        shards.decide(10, stock);
+        shards.carry();
+        shards.decide(20, rename, rate);
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards).orElseThrow()).contains("OLD");
+        sendAgain(shards, Stream.of(rename));
+        assertThat(objection(shards).orElseThrow()).contains("NEW");
+        sendAgain(shards, Stream.of(rate));
+        assertThat(objection(shards)).isEmpty();
     }
 
     @Test

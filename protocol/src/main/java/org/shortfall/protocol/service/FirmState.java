@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * Fingerprints of the firm-wide values that stand in one shard. A recovery may end only once they agree, since no statement shows a lost rate.
  *
- * @param instruments by name. One that only some shards have is not compared: each shard forgets expired ones in its own time, and flags trades in undefined ones
+ * @param instruments under each of their names. One that only some shards have is not compared: each shard forgets expired ones in its own time, and flags trades in undefined ones
  * @param others by what a message calls them, such as "schedule GOLD"
  */
 public record FirmState(int shard, boolean isRecovering, Map<String, Long> instruments, Map<String, Long> others) {
@@ -41,7 +41,7 @@ public record FirmState(int shard, boolean isRecovering, Map<String, Long> instr
                                 .filter(name -> other.instruments.containsKey(name)
                                         && !Objects.equals(instruments.get(name), other.instruments.get(name)))
                                 .sorted()
-                                .map(name -> "the terms, vector or settlement of " + name))
+                                .map(name -> "the symbol, terms, vector or settlement of " + name))
                 .toList();
     }
 }

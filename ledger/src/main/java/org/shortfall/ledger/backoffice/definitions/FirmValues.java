@@ -44,6 +44,13 @@ public final class FirmValues {
                 addInstrument(state, id, state.names.instruments().name(id));
             }
         });
+        // A shard that has lost a change of symbol knows the instrument only by a former name.
+        state.names.instruments().aliases().forEach((alias, symbol) -> {
+            Supplier<Object> value = instruments.get(symbol);
+            if (value != null) {
+                instruments.put(alias, value);
+            }
+        });
         state.calendar.toCome().stream()
                 .filter(split ->
                         !this.excepted.contains(state.names.instruments().id(split.instrument())))
@@ -81,6 +88,7 @@ public final class FirmValues {
             InstrumentChange row = InstrumentChange.of(terms);
             Restatements restatements = new Restatements(state);
             return List.of(
+                    name,
                     COMPARED.stream()
                             .map(column -> restatements.meaning(column, row))
                             .toList(),
