@@ -38,23 +38,35 @@ final class Playback implements AutoCloseable {
      */
     static Playback open(Sources sources, long position, Predicate<String> chosen, ToLongFunction<Tag> distance) {
         History history = sources.history;
-        SnapshotId base = history.snapshots().stream()
+        SnapshotId nearest = history.snapshots().stream()
                 .filter(each -> each.position() <= position)
                 .reduce((_, later) -> later)
                 .orElse(null);
         Waypoint waypoint = sources.kept
                 .waypoint()
-                .filter(kept -> Objects.equals(kept.base(), base) && distance.applyAsLong(kept.tag()) >= 0)
+                .filter(kept -> distance.applyAsLong(kept.tag()) >= 0)
+                .filter(kept -> Objects.equals(kept.base(), nearest)
+                        || (nearest != null
+                                && kept.index() >= nearest.index()
+                                && Objects.equals(kept.base(), intactStart(history, position))))
                 .orElse(null);
         if (waypoint != null) {
             try {
-                return new Playback(sources, history.resume(base, waypoint.index()), waypoint, chosen, distance);
+                return new Playback(
+                        sources, history.resume(waypoint.base(), waypoint.index()), waypoint, chosen, distance);
             } catch (StorageException _) {
                 // The waypoint names identities that only its own replay had on disk, or its journal has been dropped.
                 sources.kept.drop();
             }
         }
         return new Playback(sources, history.from(position), null, chosen, distance);
+    }
+
+    /** A replay passes over a damaged snapshot. Finding that out reads the files, so it is left for a waypoint that has passed one. */
+    private static @Nullable SnapshotId intactStart(History history, long position) {
+        try (Replay replay = history.from(position)) {
+            return replay.snapshot();
+        }
     }
 
     private Playback(

@@ -143,8 +143,9 @@ class AuditTest {
         assertThat(plain.keeping(kept).asOf(wanted)).isEqualTo(plain.asOf(wanted));
     }
 
-    @Test
-    void theNextQuestionNearbyReplaysOnlyALittle() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextQuestionNearbyReplaysOnlyALittle(boolean isSnapshotDamaged) throws IOException {
         try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
             files.commit(new EntryTime(SECONDS.toNanos(1)));
             files.commit(records(account("A", 0), account("B", 0)));
@@ -152,7 +153,16 @@ class AuditTest {
             for (int position = 3; position <= 400; position++) {
                 files.commit(new EntryTime(SECONDS.toNanos(position)));
                 files.commit(records(cash(position, position % 2 == 0 ? "A" : "B", 1, "USD")));
+                if (isSnapshotDamaged && position == 100) {
+                    files.snapshot();
+                }
             }
+        }
+        if (isSnapshotDamaged) {
+            Files.writeString(
+                    data.resolve(
+                            firstWith("position-100", FileDisk.readOnly(data).list())),
+                    "x".repeat(100));
         }
         Audit plain = Audit.of(data, null);
         KeptReplay kept = new KeptReplay(() -> true, 3000);
