@@ -141,7 +141,14 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        if (!ended.isDone()) {
+            Stopping.await(config.name(), this::stop);
+            ended.complete(true);
+        }
+    }
+
+    private synchronized void stop() {
         if (isRunning()) {
             try {
                 running.retire();
