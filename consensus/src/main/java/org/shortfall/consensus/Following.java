@@ -240,8 +240,11 @@ final class Following {
     /** A state machine that falls behind takes no snapshots, and must not fill the memory meanwhile. */
     private boolean hasRoom() {
         Settings settings = voter.settings();
+        long mostUnappliedBytes = standing.isShortOfMemory()
+                ? Math.min(settings.windowBytes(), settings.maxRetainedBytes())
+                : settings.maxRetainedBytes();
         return !standing.isPaused()
-                && log.bytesBetween(log.handedOutIndex(), log.commitIndex()) < settings.maxRetainedBytes()
+                && log.bytesBetween(log.handedOutIndex(), log.commitIndex()) < mostUnappliedBytes
                 && !snapshots.isLogFull();
     }
 

@@ -64,6 +64,14 @@ public interface Host {
      */
     void onReplaced();
 
+    /** What this machine last {@linkplain #keep kept}. It is asked once, at the start. */
+    default KnownBoots knownBoots() {
+        return KnownBoots.NONE;
+    }
+
+    /** Stores these soon, and apart from the log. */
+    default void keep(KnownBoots boots) {}
+
     /** A boot of this peer that is new to this voter has answered it. */
     default void onPeerStarted(int member) {}
 

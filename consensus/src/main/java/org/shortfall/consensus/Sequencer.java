@@ -48,6 +48,7 @@ public final class Sequencer {
     private final Roles roles;
     private final Attestations attestations;
     private final Standstill standstill;
+    private final ReplacedPartners replacedPartners;
     private boolean isFromImage;
     private int reportedLeader = NOBODY;
     private long reportedTerm;
@@ -62,6 +63,7 @@ public final class Sequencer {
         stored = new StoredEntries(voter, snapshots);
         roles = new Roles(voter, snapshots, fetch);
         standstill = new Standstill(voter);
+        replacedPartners = new ReplacedPartners(voter);
         attestations = new Attestations(voter, roles, standstill);
     }
 
@@ -74,6 +76,7 @@ public final class Sequencer {
         passTime(nowNs);
         voter.detector().shrinkIfDue();
         watchLog();
+        replacedPartners.keepIfChanged();
         roles.checkTimers();
         fetch.entries().checkTimer();
         voter.links().forEach(Link::greetIfDue);
@@ -91,6 +94,7 @@ public final class Sequencer {
         passTime(nowNs);
         if (voter.fencing().isReplaced()
                 || findsItselfRestored(link, envelope)
+                || !replacedPartners.admits(link, envelope.message())
                 || !standstill.admits(link, envelope.message())) {
             return;
         }
@@ -226,6 +230,14 @@ public final class Sequencer {
     /** A follower with no room takes no entries and no snapshot, so it counts toward no more commits. */
     public void setPaused(boolean paused) {
         voter.standing().setPaused(paused);
+    }
+
+    /**
+     * Such a follower takes little more than its state machine applies. If the entries that wait for a stalled one used up the rest of its
+     * memory, it would pause, and could then never apply and free them.
+     */
+    public void setShortOfMemory(boolean isShort) {
+        voter.standing().setShortOfMemory(isShort);
     }
 
     /** For a state machine that can't start from its snapshot: this voter then fetches a later one, although it has the log. */
@@ -485,7 +497,7 @@ public final class Sequencer {
     }
 
     public Status status() {
-        return new VoterStatus(voter, roles, snapshots, fetch, standstill).build();
+        return new VoterStatus(voter, roles, snapshots, fetch, standstill, replacedPartners).build();
     }
 
     private void passTime(long nowNs) {

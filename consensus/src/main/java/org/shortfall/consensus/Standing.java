@@ -37,6 +37,7 @@ final class Standing {
     private boolean awaitsFounding;
     private boolean stuck;
     private boolean paused;
+    private boolean shortOfMemory;
     private boolean outOfReach;
     private boolean logFull;
     private boolean detoured;
@@ -222,6 +223,14 @@ final class Standing {
 
     boolean isPaused() {
         return paused;
+    }
+
+    void setShortOfMemory(boolean isShort) {
+        shortOfMemory = isShort;
+    }
+
+    boolean isShortOfMemory() {
+        return shortOfMemory;
     }
 
     /** The leader no longer has the entries that this voter needs next. */

@@ -6,7 +6,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a voter's state into words. */
-record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotFetch fetch, Standstill standstill) {
+record VoterStatus(
+        Voter voter,
+        Roles roles,
+        SnapshotServer snapshots,
+        SnapshotFetch fetch,
+        Standstill standstill,
+        ReplacedPartners replacedPartners) {
     private static final String OVERRIDE =
             "an operator who is sure that its disk is not an old copy, and that any partner it can't reach has stopped,"
                     + " can attest to that";
@@ -68,6 +74,11 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                     .formatted(
                             voter.host().nameOf(standstill.refused()),
                             voter.host().nameOf(Quorum.siteOf(voter.self())));
+        }
+        if (replacedPartners.refused() != NOBODY) {
+            return ("the process that has replaced %1$s: the one that answers is older."
+                            + " Turn that machine off for good, and do not restart its node")
+                    .formatted(voter.host().nameOf(replacedPartners.refused()));
         }
         String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
         if (missingPartner != null) {

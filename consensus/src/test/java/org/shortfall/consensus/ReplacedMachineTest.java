@@ -6,6 +6,7 @@ import static org.shortfall.consensus.SimCluster.A;
 import static org.shortfall.consensus.SimCluster.B;
 import static org.shortfall.consensus.SimCluster.C;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A's machine hangs and is replaced. Its old process later wakes up, still verified, and lacks what its successor has saved. */
 class ReplacedMachineTest {
     private final SimCluster cluster = new SimCluster(11);
+
+    @BeforeEach
+    void loseWholeMachines() {
+        cluster.keepsKnownBoots = false;
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -164,24 +170,34 @@ class ReplacedMachineTest {
         assertThat(cluster.acceptsWrites()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartnerThatHasLostOnlyItsDiskRefusesOneThatWasCutOffAndKeptRunning(boolean doesThirdSiteReturn) {
+        cluster.keepsKnownBoots = true;
+        SimNode successor = replaceACutOffAAndEmptyB();
+        cluster.restart(B);
+        if (doesThirdSiteReturn) {
+            cluster.start(C);
+        }
+        cluster.runMs(3000);
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+        assertThat(cluster.status(B).waitingFor()).contains("has replaced member 0");
+
+        cluster.checker.allowsLoss = false;
+        cluster.wake(successor);
+        cluster.runMs(1000);
+        // The simulation holds the successor still while the old process has its name.
+        successor.run(() -> successor.sequencer.attest(0));
+        cluster.awaitHealthy();
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
     @Test
     @ExpectedToFail(
             value = "It sees exactly what it would if its partner had been down, and had come back with an empty disk",
             withExceptions = AssertionError.class)
-    void oneThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersEmptyDisk() {
-        pairWithoutC();
-        SimNode old = cluster.replace(A, SimDisk.empty());
-        old.up = true;
-        old.isCutOff = true;
-        cluster.awaitHealthy();
-        cluster.acceptsWrites();
-        cluster.crash(B);
-        cluster.checker.allowsLoss = true;
-        cluster.checker.forgetLeaders();
-        old.isCutOff = false;
-        cluster.wake(old);
-        cluster.restartWith(B, SimDisk.empty());
-        cluster.runMs(3000);
+    void oneThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersNewMachine() {
+        replaceACutOffAAndEmptyB();
         assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
@@ -304,6 +320,24 @@ class ReplacedMachineTest {
         cluster.start(C);
         cluster.runMs(5000);
         assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+    }
+
+    /** Returns the successor, which the old process has cut off. */
+    private SimNode replaceACutOffAAndEmptyB() {
+        pairWithoutC();
+        SimNode old = cluster.replace(A, SimDisk.empty());
+        old.up = true;
+        old.isCutOff = true;
+        cluster.awaitHealthy();
+        cluster.acceptsWrites();
+        cluster.crash(B);
+        cluster.checker.allowsLoss = true;
+        cluster.checker.forgetLeaders();
+        old.isCutOff = false;
+        SimNode successor = cluster.wake(old);
+        cluster.restartWith(B, SimDisk.empty());
+        cluster.runMs(3000);
+        return successor;
     }
 
     private void pairWithoutC() {

@@ -4,7 +4,9 @@ import static org.shortfall.consensus.Timeline.MS;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -36,6 +38,11 @@ final class SimCluster {
 
     /** False stands for release 0.5.0. */
     boolean isFencing = true;
+
+    /** False if a voter that loses its disk loses its whole machine. */
+    boolean keepsKnownBoots = true;
+
+    final Map<Integer, KnownBoots> knownBoots = new HashMap<>();
 
     long fsyncNs = MS;
     long entriesPerSnapshot = Long.MAX_VALUE;

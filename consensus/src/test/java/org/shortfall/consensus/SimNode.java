@@ -282,6 +282,16 @@ final class SimNode implements Host {
     }
 
     @Override
+    public KnownBoots knownBoots() {
+        return cluster.keepsKnownBoots ? cluster.knownBoots.getOrDefault(id, KnownBoots.NONE) : KnownBoots.NONE;
+    }
+
+    @Override
+    public void keep(KnownBoots boots) {
+        cluster.knownBoots.put(id, boots);
+    }
+
+    @Override
     public void onReplaced() {
         require(hasHung, "a member's latest boot was taken for a replaced one");
         isReplaced = true;

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.WitnessConfig;
+import org.shortfall.consensus.KnownBoots;
 import org.shortfall.model.Timing;
 import org.shortfall.replica.Environment;
 import org.shortfall.replica.ShardMember;
@@ -34,6 +35,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
 
     private final String node;
     private final Path auditFile;
+    private final PeerStartsFile peerStarts;
     private final NetworkLoop loop;
     private final StageThreads threads;
     private final Consumer<String> onDiverged;
@@ -48,6 +50,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     PeerLinks(
             String node,
             Path auditFile,
+            PeerStartsFile peerStarts,
             NetworkLoop loop,
             StageThreads threads,
             Consumer<String> onDiverged,
@@ -55,6 +58,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
         this.loop = loop;
         this.node = node;
         this.auditFile = auditFile;
+        this.peerStarts = peerStarts;
         this.threads = threads;
         this.onDiverged = onDiverged;
         this.onReplaced = onReplaced;
@@ -147,6 +151,16 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     @Override
     public void rebuild(String reason) {
         onDiverged.accept(reason);
+    }
+
+    @Override
+    public KnownBoots knownBoots() {
+        return peerStarts.read();
+    }
+
+    @Override
+    public void keep(KnownBoots boots) {
+        peerStarts.write(boots);
     }
 
     @Override

@@ -59,6 +59,7 @@ final class RunningReplica implements AutoCloseable {
             PeerLinks links = new PeerLinks(
                     node.name(),
                     cluster.path().resolve(node.name() + ".audit.log"),
+                    opened.keep(new PeerStartsFile(cluster, node)),
                     loop,
                     threads,
                     onDiverged,

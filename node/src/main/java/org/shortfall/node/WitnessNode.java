@@ -81,7 +81,12 @@ public final class WitnessNode implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        Stopping.await(config.name(), this::stop);
+        ended.complete(true);
+    }
+
+    private synchronized void stop() {
         opened.close();
         ended.complete(true);
     }
@@ -95,6 +100,7 @@ public final class WitnessNode implements AutoCloseable {
             PeerLinks links = new PeerLinks(
                     config.name(),
                     cluster.path().resolve(config.name() + ".audit.log"),
+                    opened.keep(new PeerStartsFile(cluster, config)),
                     loop,
                     threads,
                     reason -> soon(() -> rebuild(reason)),

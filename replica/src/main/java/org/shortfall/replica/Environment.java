@@ -2,6 +2,7 @@ package org.shortfall.replica;
 
 import java.util.List;
 import java.util.Map;
+import org.shortfall.consensus.KnownBoots;
 import org.shortfall.replica.room.Heap;
 
 /** What a replica needs from the process around it. Called on the sequencer's thread. */
@@ -39,6 +40,12 @@ public interface Environment {
 
     /** Records an operator's override durably, before it takes effect. */
     void audit(String event);
+
+    /** What this machine last {@linkplain #keep kept}. */
+    KnownBoots knownBoots();
+
+    /** Stores these soon, where they outlast the data folder. It must not block. */
+    void keep(KnownBoots boots);
 
     /** Restart the replica. Its state differs from the other two and its folder is condemned, or it has deleted a damaged file. */
     void rebuild(String reason);

@@ -23,7 +23,8 @@ class StatusTest {
             s.run(2000);
 
             for (Machine machine : s.simulation.machines) {
-                assertThat(s.simulation.status(machine).explanation()).contains("1 files of the fill index to go");
+                assertThat(s.simulation.status(machine).explanation())
+                        .contains("1 files of the fill index to go", "from a backup");
             }
             s.restart(s.a, () -> s.a.disk.restore(whole));
         });

@@ -181,6 +181,27 @@ class StepAsideTest {
         });
     }
 
+    @Test
+    void oneWhoseHeapIsFullLeavesTheEntriesWithItsLeaderUntilItAppliesAgain() {
+        play(1, s -> {
+            s.clientsUse(s.a, s.b);
+            s.c.maxRetainedBytes = s.c.maxLogBytes;
+            s.restart(s.c, () -> {});
+            s.simulation.awaitServing();
+            // It is full, and a sixteenth of its heap more would have it step aside.
+            s.c.setHeapUsedPercent(76);
+            s.c.ledgerHungUntilNs = s.simulation.timeline.nowNs() + 15 * SECOND;
+            long before = bytesBesideDownloads(s.c);
+            Venue venue = new Venue(1, s.a, s.simulation.timeline).send(600_000, 100);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 600_000);
+
+            // Its ledger's queue holds 2 MiB.
+            assertThat(bytesBesideDownloads(s.c) - before).isLessThan(3 << 20);
+            s.simulation.await("it to serve", s.c::isServing);
+            s.c.setHeapFull(false);
+        });
+    }
+
     /** A follower that has fallen behind may be part of the way through fetching a snapshot, which is no part of its log. */
     private static long bytesBesideDownloads(Machine machine) {
         long bytes = machine.disk.usedBytes();

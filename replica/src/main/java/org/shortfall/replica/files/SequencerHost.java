@@ -3,6 +3,7 @@ package org.shortfall.replica.files;
 import java.util.List;
 import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.Host;
+import org.shortfall.consensus.KnownBoots;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.replica.Environment;
@@ -78,6 +79,16 @@ public abstract class SequencerHost implements Host {
                 }
             });
         });
+    }
+
+    @Override
+    public KnownBoots knownBoots() {
+        return environment.knownBoots();
+    }
+
+    @Override
+    public void keep(KnownBoots boots) {
+        environment.keep(boots);
     }
 
     @Override

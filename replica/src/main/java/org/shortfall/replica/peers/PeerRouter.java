@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.shortfall.consensus.KnownBoots;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Timing;
@@ -263,6 +264,16 @@ public final class PeerRouter implements Environment {
     @Override
     public void rebuild(String reason) {
         direct.rebuild(reason);
+    }
+
+    @Override
+    public KnownBoots knownBoots() {
+        return direct.knownBoots();
+    }
+
+    @Override
+    public void keep(KnownBoots boots) {
+        direct.keep(boots);
     }
 
     @Override

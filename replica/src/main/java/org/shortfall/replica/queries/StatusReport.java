@@ -110,7 +110,8 @@ public final class StatusReport {
         if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
             return "its state differs from a peer's, so it answers nothing until the third replica, or a replay of the journal, says which is right";
         } else if (progress.latest() == null && index.missingSegments() > 0) {
-            return "fetching text identities from its peers: %d files of the fill index to go"
+            return ("fetching text identities from its peers: %d files of the fill index to go."
+                                    + " If all three nodes go on lacking them, copy fill-index/reports-* from a backup")
                             .formatted(index.missingSegments())
                     + (core.leader() == Sequencer.NOBODY && waitingFor != null
                             ? "; and waiting for " + waitingFor

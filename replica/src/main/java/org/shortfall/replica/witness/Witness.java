@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.EntryRead;
 import org.shortfall.consensus.Host;
+import org.shortfall.consensus.KnownBoots;
 import org.shortfall.consensus.MalformedException;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Settings;
@@ -238,6 +239,16 @@ public final class Witness implements ShardMember {
             folder.condemnAsAbandoned();
             environment.rebuild(
                     "its journal is from before a recovery or from an image of its memory, and may hold entries that the shard gave up");
+        }
+
+        @Override
+        public KnownBoots knownBoots() {
+            return environment.knownBoots();
+        }
+
+        @Override
+        public void keep(KnownBoots boots) {
+            environment.keep(boots);
         }
 
         @Override
