@@ -35,6 +35,7 @@ No run lost or doubled a saved fill, apart from what the recovery lost and was s
 6. Not traced. A statement got no reply for about 50 s, so the run ended before its final exports. One node refused further statements for at least 30 s, as it was working on four, and the other two for about 10 s.
    The cores were only 6% idle, so it may have been starvation, but a stuck replay is not ruled out. No other check failed.
    A second look favours a stuck replay: in the last 73 s that node answered no stress or question about the past, while it gave exports within a second and its peers answered both. A wait that ends a run now dumps the nodes' stacks.
+   [One cause that fits](bugs/damaged-snapshot-slows-every-question.md) has since been fixed.
 
 ## Later runs
 

@@ -8,7 +8,7 @@ A feed leaves a tick out at one site, with no gap in its numbers. That site unde
 
 Until the relay comes, the site has had just what it gets when the instrument does not tick, which is most moments of an ordinary day. It could wait for another site's word before each watermark counts. That adds
 a trip between sites to every age, 35 ms with a metro site dark, and ends the promise that one good copy keeps all three fresh. It was not built. The promises assume that watermarks are true.
-`FaultyFeedsTest.soDoesTheSiteThatLosesThem` is expected to fail.
+`FaultyFeedsTest.soDoesItFromItsFirstLoss` is expected to fail.
 
 ## A firm-wide input that is not acknowledged
 
