@@ -11,3 +11,4 @@
 
 The fix allowed only for an option that leads its underlying. At such rates an index put's quote also trails its index by over half a second, and the benchmark counted `contradicted_rates` as wrong.
 It now expects that, `lagging_option` and `unquoted_option` under the same condition, and none of them at the close on an option that ticks. The test is `SilentOptionsTest.soAreTheDoubtsOnAQuoteThatTrailsItsIndex`.
+`bench --seconds 8 --warm-up 0 --day crash --vectors none --scale 0.005 --ticks 300` counted 7,140 wrong answers before, and none after. Those that it printed had the other two reasons, and not `contradicted_rates`.

@@ -1,7 +1,5 @@
 package org.shortfall.harness.history.clients;
 
-import static org.shortfall.harness.history.judge.TickScript.MS;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,12 +21,18 @@ import org.shortfall.model.Times;
 
 /** What the checker's clients share. */
 public record Scene(
-        ClusterFolder folder, RunClock clock, Judge judge, MinorityJudge minority, Availability availability) {
+        ClusterFolder folder,
+        RunClock clock,
+        Judge judge,
+        MinorityJudge minority,
+        Availability availability,
+        OwnDelay ownDelay) {
     /** How long a call is tried. It is short, so that many calls end with their outcome unknown. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
-    /** How long this process may take between the Java client's ageing of an answer and the checker's look at it. */
-    private static final long OWN_DELAY_NS = 500 * MS;
+    public Scene(ClusterFolder folder, RunClock clock, Judge judge, MinorityJudge minority, Availability availability) {
+        this(folder, clock, judge, minority, availability, new OwnDelay());
+    }
 
     public ProbeBook book() {
         return judge.book();
@@ -47,7 +51,9 @@ public record Scene(
     }
 
     public long nowNs() {
-        return clock.nowNs();
+        long nowNs = clock.nowNs();
+        ownDelay.onRunning(nowNs);
+        return nowNs;
     }
 
     public void sleep(long durationNs) {
@@ -60,7 +66,7 @@ public record Scene(
 
     /** When an age that the Java client has just handed over must have been true. */
     long justNowNs() {
-        return nowNs() - OWN_DELAY_NS;
+        return ownDelay.earliestNs(nowNs());
     }
 
     /** Ends a piece of evidence. */

@@ -1,0 +1,27 @@
+# Tests on a starved machine
+
+CI failed on a host that stole about 60% of its CPU: in `BenchTest`, and in a network test of `node` that its output did not name.
+A model imitated that on six cores. It ran the tests beside busy loops, and stopped their processes for 50 ms to 1.5 s, for over a third of the time.
+
+## What failed
+
+| Test | Cause | Change |
+|---|---|---|
+| `CallersMemoryTest.unreadShortRepliesAreCutOff`, in four runs of four | It had 60 s for millions of replies, and went on after the node had cut a caller off. This is the likeliest cause of CI's failure | It stops at the first cut, and each wait for room has a limit of 30 s. The whole has 15 minutes. It keeps its connections talking, since a close for silence would also have passed |
+| `BadFramesTest.aNodeStopsReadingFromAClientThatKeepsNoBound`, in three of four | The fake node copied its list of up to 1.8 million names at each read | It appends |
+| 134 runs of tests in `node` | [The machine's ports ran out](bugs/port-blocks-run-out.md) | A process gives old blocks back |
+| `bench --day crash` | [Late ticks raise right flags](bugs/late-ticks-fail-the-benchmark.md) | It allows for them if the run was late |
+| `BenchTest.killingTheLeadersSiteLosesAndDoublesNothing`, on three routes of five | The readings of each second showed no change of leader | A run with an outage also waits for a leader before and after, and reads it |
+| `CheckIT` | [The checker's own stall](bugs/checker-blames-its-own-stall.md) | It counts only the time in which it ran |
+| `ActionsApiTest`, `HeldRequestTest` | A node that has stalled rightly answers 503 | The fixture sends again after those two messages, and no other |
+
+## What reading found
+
+- A client leaves a node that is silent for 30 ms. Tests that need a call to be at home now start the other site only once it is there.
+- Tests of an answer's age compared it with a constant. They now compare it with the time that they measured.
+- No code can keep a bound in real time without a core. `Stalls` notes when a sleeping thread woke 20 ms late, or the host stole as much of a core. The tests of the 5 s in which a dead FIX session is flagged leave that time out.
+  `RollingRestartIT` accepts a marked stale answer within a second of a stall. So on a host that stalls all the time it checks only the fills and the stream, and the simulator's `RollingRestartTest` alone checks freshness.
+
+## What is left
+
+Commands and many tests still have fixed timeouts, and a stall of several seconds will fail them. `BenchTest` gives its parts 8 s to connect.
