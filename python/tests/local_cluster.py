@@ -1,6 +1,7 @@
 """Real nodes on the loopback address, with two shards at each of three sites."""
 
 import itertools
+import os
 import random
 import signal
 import socket
@@ -73,6 +74,12 @@ class LocalCluster:
     def signal(self, site: str, number: signal.Signals) -> None:
         for node in self._nodes[site]:
             node.send_signal(number)
+
+    def pause(self, site: str) -> None:
+        """Returns once the nodes have stopped. On a busy machine, their threads run on for a while after the signal."""
+        self.signal(site, signal.SIGSTOP)
+        for node in self._nodes[site]:
+            os.waitpid(node.pid, os.WUNTRACED)
 
     def kill(self, site: str) -> None:
         self.signal(site, signal.SIGKILL)

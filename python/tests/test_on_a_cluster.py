@@ -110,7 +110,7 @@ class ClusterTest(unittest.TestCase):
                 self.cluster.leader_site()
                 # The client has had time to return home. A paused process closes no connection, like a dark site.
                 time.sleep(3)
-                self.cluster.signal(home, signal.SIGSTOP)
+                self.cluster.pause(home)
                 with self.cluster.client(home) as unaware:
                     self.assertTrue(unaware.submit("fills", [fill("LATE", 1, 1)])[0].resent)
                 client.observe(*unaware.read_tokens())
@@ -198,7 +198,7 @@ class ClusterTest(unittest.TestCase):
         threading.Thread(target=vouch).start()
         stream = self.enterContext(Client([self.cluster.urls["c"]], self.cluster.admin_token)).stream()
         self.await_heartbeat(stream, stale=False)
-        self.cluster.signal("c", signal.SIGSTOP)
+        self.cluster.pause("c")
         try:
             self.await_heartbeat(stream, stale=True)
         finally:
