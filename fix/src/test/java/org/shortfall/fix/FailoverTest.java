@@ -227,9 +227,14 @@ class FailoverTest {
 
     @Test
     void messagesThatComeLateDoNotVouchForTheSession() throws Exception {
-        try (RawVenue venue = new RawVenue(cluster, SESSION, 1, "")) {
+        try (RawVenue venue = new RawVenue(cluster, SESSION, 1, "");
+                Stalls stalls = new Stalls()) {
             venue.answerProbe(2);
-            for (int number = 3; number < 60; number++) {
+            long startNs = System.nanoTime();
+            for (int number = 3; number < 60 || flags().isEmpty(); number++) {
+                assertThat(number < 60 || stalls.runSince(startNs).compareTo(VenueRun.PROMISED) < 0)
+                        .as("a flag may be yet to come")
+                        .isTrue();
                 venue.send(number, "8", fill("A", "E" + number));
                 Thread.sleep(100);
             }

@@ -31,6 +31,7 @@ final class ModelVenue {
     private Duration clockLag = Duration.ZERO;
     private @Nullable SimulatedSocket socket;
     private boolean ignoresResendRequests;
+    private boolean ignoresTestRequests;
     private boolean isAccepted;
     private boolean hasTriedLogon;
     private boolean isLoggedOut = true;
@@ -56,6 +57,10 @@ final class ModelVenue {
 
     void ignoreResendRequests() {
         ignoresResendRequests = true;
+    }
+
+    void ignoreTestRequests() {
+        ignoresTestRequests = true;
     }
 
     boolean isLoggedOn() {
@@ -162,7 +167,11 @@ final class ModelVenue {
                     write(next++, "2", "7=" + askedAtLogon + "|16=0|");
                 }
             }
-            case "1" -> write(next++, "0", "112=" + message.field(112) + "|");
+            case "1" -> {
+                if (!ignoresTestRequests) {
+                    write(next++, "0", "112=" + message.field(112) + "|");
+                }
+            }
             case "2" -> resend(message.number(7), Math.min(message.number(16), next - 1));
             case "5" -> isLoggedOut |= isAccepted && message.field(58).isEmpty();
             case "j" -> rejects.add(message.field(58));

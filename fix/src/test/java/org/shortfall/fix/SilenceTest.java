@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.RawVenue.fill;
 
+import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +27,9 @@ import org.shortfall.model.SessionProgress;
 @Tag("network")
 class SilenceTest {
     private static final Duration PROMISED = Duration.ofSeconds(5);
+
+    /** Under the second by which an idle session's answers are early enough to keep its connection. */
+    private static final Duration HARMLESS_STALL = Duration.ofMillis(500);
 
     private FixCluster cluster;
 
@@ -59,6 +64,19 @@ class SilenceTest {
         return cluster.margin(name).incomplete();
     }
 
+    /** Each answer vouches for a few seconds only, so the venue goes on answering, as a live one does. */
+    private void answerProbesUntil(RawVenue venue, int firstNumber, BooleanSupplier condition) throws IOException {
+        for (int answered = 0; !condition.getAsBoolean(); answered++) {
+            assertThat(answered).as("probes answered").isLessThan(60);
+            venue.answerProbe(firstNumber + answered);
+        }
+    }
+
+    private boolean isBooking(String name) {
+        return cluster.gateway.health().stream()
+                .anyMatch(one -> one.source().equals(name) && one.state() == State.BOOKING);
+    }
+
     private void assertFlaggedInTime(String name) throws InterruptedException {
         try (Stalls stalls = new Stalls()) {
             long startNs = System.nanoTime();
@@ -78,8 +96,8 @@ class SilenceTest {
             venue.send(5, "8", "43=Y|" + fill("CLOSED", "2"));
             venue.await("2");
             venue.send(3, "8", "43=Y|" + fill("CLOSED", "1"));
-            venue.answerProbe(7);
-            FixCluster.await(() -> !isFlagged("CLOSED"));
+            answerProbesUntil(venue, 7, () -> !isFlagged("CLOSED"));
+
             assertThat(cluster.margin("CLOSED").equity()).isEqualByComparingTo("2");
         }
     }
@@ -116,9 +134,7 @@ class SilenceTest {
                 venue.send(3, "8", "43=Y|" + fill("DEAD", "1"));
                 Thread.sleep(3000);
                 assertThat(isFlagged("DEAD")).as("before any probe is answered").isTrue();
-                venue.answerProbe(6);
-                FixCluster.await(() -> !isFlagged("DEAD"));
-                cluster.awaitState("DEAD", State.BOOKING);
+                answerProbesUntil(venue, 6, () -> !isFlagged("DEAD") && isBooking("DEAD"));
             }
         }
     }
@@ -133,10 +149,13 @@ class SilenceTest {
         }
     }
 
+    /** A stall may let a lease run out, or make a live connection look dead. {@link IdleSessionTest} checks the same with none. */
     @Test
     void aLogoutOrAnIdleSessionFlagsNobodyAndALiveConnectionIsNotDisplaced() throws Exception {
         NodeConfig node = cluster.folder.config().node("a1");
+        long startNs = System.nanoTime();
         try (Counterparty idle = cluster.logOn(session("IDLE"));
+                Stalls stalls = new Stalls();
                 RawVenue deaf = new RawVenue(cluster, session("DEAF"), 1, "");
                 RawVenue left = trading("LEFT");
                 Socket second = new Socket(node.host(), node.fixPort())) {
@@ -147,15 +166,25 @@ class SilenceTest {
             String logon = "98=0|108=30|141=Y|554=" + cluster.folder.adminToken() + "|";
             second.getOutputStream()
                     .write(RawVenue.frame(session("IDLE"), 1, "A", logon).getBytes(ISO_8859_1));
+            boolean wasFlagged = false;
             for (int poll = 0; poll < 60; poll++) {
                 if (!deaf.read("2", Duration.ofMillis(100)).isEmpty()) {
                     deaf.send(1, "4", "43=Y|123=Y|36=2|");
                 }
-                assertThat(Stream.of("IDLE", "DEAF", "LEFT")).noneMatch(this::isFlagged);
+                assertThat(isFlagged("LEFT")).isFalse();
+                wasFlagged |= isFlagged("IDLE") || isFlagged("DEAF");
             }
-            second.setSoTimeout((int) PROMISED.toMillis());
-            assertThat(second.getInputStream().read()).isEqualTo(-1);
-            assertThat(idle.disconnects()).isZero();
+            if (wasFlagged || idle.disconnects() > 0) {
+                assertThat(stalls.lostSince(startNs))
+                        .as(
+                                "the stalls that must explain a flag (%s) or %d disconnections",
+                                wasFlagged, idle.disconnects())
+                        .isGreaterThan(HARMLESS_STALL);
+            }
+            if (idle.disconnects() == 0) {
+                second.setSoTimeout((int) PROMISED.toMillis());
+                assertThat(second.getInputStream().read()).isEqualTo(-1);
+            }
         }
     }
 }
