@@ -84,6 +84,24 @@ class ConsoleModulesTest {
     }
 
     @Test
+    void oneSlowReadEarnsNoLongRestButASecondDoes() {
+        assertThat(run("""
+                const { afterSweep, Poll } = await import("/poll.js");
+                let clockMs = 0;
+                Date.now = performance.now = () => clockMs;
+                const tookMs = [10, 700, 700];
+                const rests = [];
+                await new Promise((resolve) => new Poll(
+                  (...times) => {
+                    if (rests.push(afterSweep(...times)) === tookMs.length) resolve();
+                    return rests.at(-1);
+                  },
+                  async () => (clockMs += tookMs[rests.length])));
+                return rests.join();
+                """)).isEqualTo("1000,1000,30000");
+    }
+
+    @Test
     void aChargeIsRoundedAsTheCommandsRoundIt() {
         assertThat(run("""
                 const { money } = await import("/decimal.js");

@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
@@ -15,10 +16,12 @@ import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -161,9 +164,9 @@ class FirmOrderTest {
                 new ApiTokens(admin).issue("leaver", Set.of(Role.READ)).join().secret();
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
-            assertThatThrownBy(sender.submit(Split.inEffect("ops", 1, "SPLIT", 4, 1, Clock.SYSTEM.wallNs()))::join)
-                    .hasMessageContaining("shard 2 will get it");
-            assertThat(new ApiTokens(sender).revoke("leaver").join()).containsExactlyInAnyOrder("a2", "b2", "c2");
+            Split split = Split.inEffect("ops", 1, "SPLIT", 4, 1, Clock.SYSTEM.wallNs());
+            awaitAcceptedWithoutShardTwo(() -> sender.submit(split).join());
+            awaitRevokedAtAllBut(sender, "leaver", "a2", "b2", "c2");
         }
         cluster.send(cluster.request("b1", "/v1/accounts/" + holders.getFirst(), secret))
                 .isError(401, "revoked");
@@ -171,7 +174,7 @@ class FirmOrderTest {
         cluster.stopNode(leader);
         startShard(2);
 
-        cluster.send(cluster.request("b2", "/v1/accounts/" + holders.getLast(), secret))
+        HttpCluster.patiently(() -> cluster.send(cluster.request("b2", "/v1/accounts/" + holders.getLast(), secret)))
                 .isError(401, "revoked");
         cluster.startNode(leader);
         awaitReady(leader);
@@ -200,9 +203,8 @@ class FirmOrderTest {
 
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(3))) {
-            assertThatThrownBy(() -> ScheduleUpload.send(schedules, sender::submitAll))
-                    .hasMessageContaining("shard 2 will get it");
-            assertThatThrownBy(sender.loadSpan(file)::join).hasMessageContaining("shard 2 will get it");
+            awaitAcceptedWithoutShardTwo(() -> ScheduleUpload.send(schedules, sender::submitAll));
+            awaitAcceptedWithoutShardTwo(() -> sender.loadSpan(file).join());
         } finally {
             startShard(2);
         }
@@ -238,13 +240,13 @@ class FirmOrderTest {
         stopShard(1);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
             assertThatThrownBy(sender.submit(rate("ALONE", 90))::join).hasMessageContaining("shard 1 did not answer");
-            assertThat(new ApiTokens(sender).revoke("stolen").join()).containsExactlyInAnyOrder("a1", "b1", "c1");
+            awaitRevokedAtAllBut(sender, "stolen", "a1", "b1", "c1");
         }
         Ack ack = admin.submitAndRead(new Fill("alone", 1, holders.getLast(), "", "ALONE", 100, 100 * ONE, 1))
                 .join();
         assertThat(ack.answer().margin().requirement()).isEqualByComparingTo("5000");
         startShard(1);
-        cluster.send(cluster.request("c1", "/v1/accounts/" + holders.getFirst(), secret))
+        HttpCluster.patiently(() -> cluster.send(cluster.request("c1", "/v1/accounts/" + holders.getFirst(), secret)))
                 .isError(401, "revoked");
     }
 
@@ -254,7 +256,8 @@ class FirmOrderTest {
         String bystander = holdersOf("UNCHANGED").getLast();
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
-            assertThatThrownBy(sender.submit(rate("AWAITED", 50))::join).hasMessageContaining("shard 2 will get it");
+            awaitAcceptedWithoutShardTwo(
+                    () -> sender.submit(rate("AWAITED", 50)).join());
         }
         // Shard 1 now has no leader to carry it, but a node that can tell.
         List.of("b1", "c1").forEach(cluster::stopNode);
@@ -308,7 +311,7 @@ class FirmOrderTest {
                 new ApiTokens(admin).issue("kept", Set.of(Role.READ)).join().secret();
         stopShard(2);
         try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
-            new ApiTokens(sender).revoke("gone").join();
+            awaitRevokedAtAllBut(sender, "gone", "a2", "b2", "c2");
         }
         List.of("b1", "c1").forEach(cluster::stopNode);
         HttpCluster.await(
@@ -351,6 +354,29 @@ class FirmOrderTest {
         for (String node : List.of("a2", "b2", "c2")) {
             awaitReady(node);
         }
+    }
+
+    /** The sender's short timeout is meant for shard 2. If shard 1 misses it too, the outcome is unknown until it answers. */
+    private static void awaitAcceptedWithoutShardTwo(ThrowingCallable send) throws Exception {
+        HttpCluster.await(() -> {
+            String failure = String.valueOf(catchThrowable(send));
+            assertThat(failure).containsAnyOf("shard 2 will get it", "shard 1 did not answer within");
+            return failure.contains("shard 2 will get it");
+        });
+    }
+
+    /** A node that is up is named as unconfirmed too, if it misses the sender's short timeout. */
+    private static void awaitRevokedAtAllBut(ShortfallClient sender, String name, String... down) throws Exception {
+        HttpCluster.await(() -> {
+            try {
+                List<String> unconfirmed = new ApiTokens(sender).revoke(name).join();
+                assertThat(unconfirmed).contains(down);
+                return unconfirmed.size() == down.length;
+            } catch (CompletionException e) {
+                assertThat(e).hasMessageContaining("did not answer within");
+                return false;
+            }
+        });
     }
 
     private static ShortfallClient open(Duration timeout) {
