@@ -66,6 +66,15 @@ final class Coverage {
         }
     }
 
+    /** A mask of the feeds in which these watermarks of a peer's are far behind what this term has claimed. */
+    long farBehindAmong(List<Watermark> relayed) {
+        long feeds = 0;
+        for (Watermark each : relayed) {
+            feeds |= claimed.covers(each.feed(), each.timeNs() + MOST_BEHIND_NS) ? 1L << each.feed() : 0;
+        }
+        return feeds;
+    }
+
     /** Lets a copy name instruments once it has reached the feed's watermark, which would cover them at once. */
     private void admitMentions(List<Watermark> own, long nowNs) {
         introductions.removeIf(each -> nowNs - each.atNs >= MOST_BEHIND_NS);
@@ -73,7 +82,7 @@ final class Coverage {
         for (Iterator<Waiting> rest = waiting.iterator(); rest.hasNext(); ) {
             Waiting each = rest.next();
             if (hasCaughtUp(each.introduction.site, each.introduction.feed, own, nowNs)) {
-                desk.mentions.heard(each.mentions);
+                desk.mentions.heard(each.mentions, desk.omissions.reportedBy(each.introduction.site));
                 introductions.add(new Introduction(
                         each.introduction.site, each.introduction.feed, nowNs, each.introduction.reachedNs));
                 rest.remove();

@@ -31,18 +31,21 @@ final class Handovers {
     /**
      * One instrument is handed over when a prompt copy names what only a slow one had. That shows as a tie between a relayed price
      * and the standing one, for a time that is well past, which the slow copy wins. Call this before the marks are offered.
+     *
+     * @param farBehind a mask of the feeds in which the relay's own watermarks show that its copy has been overtaken
      */
-    void noteCrossings(int peer, Marks relayed, long nowNs) {
+    void noteCrossings(int peer, Marks relayed, long farBehind, long nowNs) {
         for (int row = 0; row < relayed.size(); row++) {
             int id = relayed.instrument(row);
-            if (desk.mentions.wasLatelyAwaited(id)
-                    && desk.table.ties(id, relayed.price(row), relayed.timeNs(row))
-                    && desk.time.bounds().isSlow(LocalFeed.endOf(relayed.timeNs(row)), nowNs)
-                    && desk.omissions.isSlowAt(
-                            desk.table.wouldStand(id, relayed.price(row), relayed.timeNs(row))
-                                    ? peer
-                                    : desk.options.self(),
-                            desk.catalogue.assignments.feedOf(id))) {
+            long timeNs = relayed.timeNs(row);
+            if (!desk.mentions.wasLatelyAwaited(id) || !desk.table.ties(id, relayed.price(row), timeNs)) {
+                continue;
+            }
+            int feed = desk.catalogue.assignments.feedOf(id);
+            boolean wins = desk.table.wouldStand(id, relayed.price(row), timeNs);
+            if ((wins && (farBehind & 1L << feed) != 0)
+                    || (desk.time.bounds().isSlow(LocalFeed.endOf(timeNs), nowNs)
+                            && desk.omissions.isSlowAt(wins ? peer : desk.options.self(), feed))) {
                 crossed.set(id);
                 desk.mentions.bar(id);
             }

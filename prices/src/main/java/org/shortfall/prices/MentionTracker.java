@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -26,6 +27,7 @@ final class MentionTracker {
 
     private final FeedInstruments catalogue;
     private final InstrumentRows rows;
+    private final IntPredicate isOutbid;
 
     /** The row of an instrument that its own feed has named holds that feed's key. */
     private final Map<String, Integer> routineKeys = new HashMap<>();
@@ -41,6 +43,10 @@ final class MentionTracker {
     private final BitSet everNamed = new BitSet();
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
+
+    /** This site's mentions of these may be on their way to the journal, so its watermarks must cover them already. */
+    private final RecentIds underWay = new RecentIds();
+
     private final RecentIds latelyNamed = new RecentIds();
     private final RecentIds barred = new RecentIds();
     private BitSet awaited = new BitSet();
@@ -54,7 +60,11 @@ final class MentionTracker {
     /** Working space. A new set for each feed and review would be 70 MB of garbage a second on a wide book. */
     private final BitSet omitted = new BitSet();
 
-    MentionTracker(FeedInstruments catalogue, InstrumentRows rows) {
+    private final BitSet unnamed = new BitSet();
+
+    /** @param isOutbid see {@link Ties#isOutbid} */
+    MentionTracker(FeedInstruments catalogue, InstrumentRows rows, IntPredicate isOutbid) {
+        this.isOutbid = isOutbid;
         this.rows = rows;
         this.catalogue = catalogue;
     }
@@ -64,6 +74,7 @@ final class MentionTracker {
         BitSet ended = (BitSet) awaited.clone();
         ended.andNot(unmentioned);
         latelyNamed.addAll(ended);
+        underWay.remove(ended);
         awaited = unmentioned;
         doubted = nowDoubted;
         settled = nowSettled;
@@ -84,18 +95,31 @@ final class MentionTracker {
         return may;
     }
 
-    /** Those of the instruments that are on this feed, and that the journal takes for named. */
+    /** Those of the instruments that are on this feed, and that the journal takes for named or is about to. */
     BitSet namedAmong(BitSet ids, int feed) {
         BitSet named = catalogue.assignments.among(ids, feed);
-        named.andNot(awaited);
-        named.andNot(settled);
+        keepNamed(named);
         return named;
+    }
+
+    private void keepNamed(BitSet ids) {
+        if (underWay.all().isEmpty()) {
+            ids.andNot(awaited);
+        } else {
+            unnamed.clear();
+            unnamed.or(awaited);
+            unnamed.andNot(underWay.all());
+            unnamed.or(doubted);
+            ids.andNot(unnamed);
+        }
+        ids.andNot(settled);
     }
 
     void tick(long nowNs) {
         changed |= !barred.all().isEmpty();
         barred.age(nowNs);
         latelyNamed.age(nowNs);
+        underWay.age(nowNs);
     }
 
     boolean wasLatelyAwaited(int id) {
@@ -176,10 +200,20 @@ final class MentionTracker {
     /** Until the contest ends, this site's copy of the feed does not vouch for the instrument, although it names it. */
     void contest(String feed, BitSet ids) {
         if (!ids.isEmpty()) {
-            contestedByFeed.computeIfAbsent(feed, _ -> new BitSet()).or(ids);
-            changed = true;
-            mayLackMore = true;
+            contestedOn(feed).or(ids);
         }
+    }
+
+    /** The caller is about to add to the set. */
+    private BitSet contestedOn(String feed) {
+        changed = true;
+        mayLackMore = true;
+        return contestedByFeed.computeIfAbsent(feed, _ -> new BitSet());
+    }
+
+    private boolean isNamedByAPeer(String feed, int id) {
+        BitSet named = byPeers.get(feed);
+        return named != null && named.get(id);
     }
 
     void endContests(BiPredicate<String, Integer> isOver) {
@@ -195,10 +229,10 @@ final class MentionTracker {
     }
 
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
-    void heard(Mentions mentions) {
+    void heard(Mentions mentions, BitSet withdrawn) {
         BitSet named = byPeers.computeIfAbsent(mentions.feed(), _ -> new BitSet());
         mentions.instruments().stream()
-                .filter(id -> isAwaited(id) && !barred.all().get(id))
+                .filter(id -> isAwaited(id) && !barred.all().get(id) && !withdrawn.get(id))
                 .forEach(id -> note(named, id));
     }
 
@@ -207,8 +241,7 @@ final class MentionTracker {
         omitted.clear();
         catalogue.assignments.addMembersTo(omitted, bit);
         omitted.andNot(vouchedBy(feed));
-        omitted.andNot(awaited);
-        omitted.andNot(settled);
+        keepNamed(omitted);
         return omitted;
     }
 
@@ -270,11 +303,15 @@ final class MentionTracker {
             lowest = unreported.previousSetBit(lowest - 1);
         }
         for (int id = unreported.nextSetBit(Math.max(0, lowest)); id >= 0; id = unreported.nextSetBit(id + 1)) {
-            int feed = catalogue.assignments.feedOf(id);
-            taken.computeIfAbsent(catalogue.assignments.name(feed), _ -> new ArrayList<>())
-                    .add(id);
+            String feed = catalogue.assignments.name(catalogue.assignments.feedOf(id));
             unreported.clear(id);
-            reported.set(id);
+            if (isOutbid.test(id) && !isNamedByAPeer(feed, id)) {
+                contestedOn(feed).set(id);
+            } else {
+                taken.computeIfAbsent(feed, _ -> new ArrayList<>()).add(id);
+                reported.set(id);
+                underWay.add(id);
+            }
         }
         List<Mentions> mentions = new ArrayList<>();
         taken.forEach((feed, ids) -> mentions.add(new Mentions(feed, ids)));

@@ -79,9 +79,15 @@ final class Omissions {
 
     /** The feed's instruments that a site, which may be this one, is known to lack. */
     BitSet lackedAt(int site, int feed) {
+        BitSet reported = reportedBy(site);
+        return reported.isEmpty() ? new BitSet() : desk.mentions.namedAmong(reported, feed);
+    }
+
+    /** All that a site last said it lacks, which includes the mentions that it has withdrawn. The caller must not change it. */
+    BitSet reportedBy(int site) {
         Heard heard = lastByPeer.get(site);
         Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
-        return omitted == null ? new BitSet() : desk.mentions.namedAmong(omitted.instruments(), feed);
+        return omitted == null ? new BitSet() : omitted.instruments();
     }
 
     /** Whether a site's copy is known to be far behind. A peer says so while it may be the only one to price some instrument. */

@@ -234,8 +234,20 @@ final class Ties {
         disputes.takeSettled(nowNs).forEach(this::settle);
         mentions.endContests((name, id) -> {
             LocalFeed feed = feeds.get(name);
-            return feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id);
+            return (feed == null || !isOutranked(feed, id) || hasAFeedTheJournals(id))
+                    && !(mentions.isAwaited(id) && isOutbid(id));
         });
+    }
+
+    /**
+     * Whether a peer's price is on its way to the journal in place of the one that this site's copy has for the same time.
+     * A mention by this site would then vouch for a price that its copy does not have.
+     */
+    boolean isOutbid(int id) {
+        LocalFeed feed = table.isOfferJournaled(id) || !catalogue.isDefined(id) ? null : feeds.get(ownFeedOf(id));
+        return feed != null
+                && feed.latest.isCorrectedBy(id, table.standingQuote(id), table.standingTimeNs(id))
+                && !hasAFeed(id, table.standingQuote(id), table.standingTimeNs(id));
     }
 
     /** Acts on the disagreements with the journal that the copy's delay no longer explains. */

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -75,7 +74,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {194, 242, 393, 596, 1271, 1718, 1807, 2811, 2890})
+    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500})
     void soItIsWithWholeSecondsOnSeedsThatOnceFailed(long seed) {
         soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
     }
@@ -87,19 +86,8 @@ class AnyCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "about one seed in 4,000 still has an old price fresh",
-            withExceptions = AssertionError.class)
-    void soItIsOnEverySeed() {
+    void soItIsWhenAPeersPriceOutbidsTheCopyThatWouldNameIt() {
         soItIsWhenNodesFailAndMessagesAreLostToo(3_078);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the leader admits a mention that has waited while its copy came to disagree",
-            withExceptions = AssertionError.class)
-    void soItIsOnEverySeedWithWholeSeconds() {
-        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(3_050);
     }
 
     private void play(Runnable someFault) {
