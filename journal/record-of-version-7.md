@@ -55,7 +55,7 @@ It had six cores, which also ran unit tests, and were 2% to 6% idle. Every run h
    The other was a story's, whose options all had the same terms and so rightly flagged each other.
 8. The checker was too strict. A Python subscriber's event carried the answer of a read that had overtaken it, as [the manual](../docs/python-client.md#the-stream) says. The subscribers that are compared now make no reads.
 9. Not traced. The new shard's node at site c had caught up, but its answers were not fresh within 90 s, so the run ended before its final exports. That site's links kept timing out, which suggests starvation. No other check failed.
-10. Not traced. One of 43 fresh answers with a price by hand was asked for 172 ms after its `good_until`, where the checker allows 20 ms. The answer's own time was 26 ms before that.
+10. [The product's](bugs/hand-price-outlives-its-good-until.md). One of 43 fresh answers with a price by hand was asked for 172 ms after its `good_until`, where the checker allows 20 ms. The answer's own time was 26 ms before that.
 
 ## Runs of `10be2c9c`
 

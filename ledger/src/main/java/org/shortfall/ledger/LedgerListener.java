@@ -26,6 +26,9 @@ public interface LedgerListener {
     /** A split or an expiry date waits for an epoch of this time or later, however quiet the shard. None does if it is the largest long. */
     default void epochNeededAt(long timeNs) {}
 
+    /** Every price by hand that is not marked old is good until this time at least. */
+    default void vouchedUntil(long timeNs) {}
+
     /** The instruments that their own feeds do not name, those of them whose marks are disputed, and those that are settled. It comes before the epoch that changed them. */
     default void unmentioned(BitSet instruments, BitSet disputed, BitSet settled) {}
 

@@ -43,7 +43,7 @@ class ManualPricesTest {
         market.waitHours(0);
         market.waitHours(95.9);
         assertThat(staleReasons()).isEmpty();
-        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo((market.nowS + HOUR_S / 10) * SECOND);
+        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo((market.nowS + HOUR_S / 10) * SECOND - SECOND / 2);
 
         market.desk.restart();
         market.waitHours(0.1);
@@ -67,6 +67,22 @@ class ManualPricesTest {
         assertThat(staleReasons()).isEmpty();
         market.waitHours(0.1);
         assertThat(staleReasons()).hasSize(1);
+    }
+
+    /** The shard may stall before it commits another epoch. */
+    @Test
+    void theDeskIsToldOfAPricesEndByItsRecordAndByASnapshot() {
+        market.waitHours(0.1);
+        long untilNs = (market.nowS + 10) * SECOND;
+        market.save(new Tick("X", price("100"), market.nowS * SECOND).goodUntil(untilNs));
+        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo(untilNs - SECOND / 2);
+        assertThat(market.desk.rig.vouchedUntilNs).isEqualTo(untilNs);
+
+        market.desk.restart();
+        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo(untilNs - SECOND / 2);
+        assertThat(market.desk.rig.vouchedUntilNs).isEqualTo(untilNs);
+        market.waitHours(0.1);
+        assertThat(market.desk.rig.vouchedUntilNs).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -35,6 +35,7 @@ public final class Rig implements LedgerListener {
     int slicesOfEpochWork;
     int backgroundTasks;
     long epochNeededAtNs;
+    long vouchedUntilNs = Long.MAX_VALUE;
     final IdentityStore store = IdentityStore.temporary();
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private final Random random;
@@ -255,6 +256,11 @@ public final class Rig implements LedgerListener {
     @Override
     public void unmentioned(BitSet instruments, BitSet nowDisputed, BitSet settled) {
         disputed = nowDisputed;
+    }
+
+    @Override
+    public void vouchedUntil(long timeNs) {
+        vouchedUntilNs = timeNs;
     }
 
     @Override

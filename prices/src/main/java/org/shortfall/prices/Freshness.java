@@ -3,7 +3,9 @@ package org.shortfall.prices;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
@@ -74,6 +76,10 @@ public final class Freshness {
     private volatile long appliedEpoch = -1;
     private volatile long epochOfLastMention = -1;
     private volatile Needed needed = new Needed(Long.MAX_VALUE, 0);
+    private volatile long vouchedUntilNs = Long.MAX_VALUE;
+
+    /** The same as of each recent epoch, since the workers may still answer from one that the ledger has left. */
+    private final AtomicLongArray vouchedUntilByEpochNs = new AtomicLongArray(LongStream.generate(() -> Long.MAX_VALUE).limit(EPOCHS_KEPT).toArray());
 
     /** The ledger has been waiting since a monotonic time for an epoch of this wall time. */
     private record Needed(long timeNs, long sinceNs) {}
@@ -147,6 +153,21 @@ public final class Freshness {
         return next.timeNs < time.bounds().earlyNs(nowNs) - Timing.FRESH_NS
                 && nowNs - next.sinceNs > Timing.FRESH_NS
                 && (latest.epoch < 0 || nowNs - latest.appliedAtNs > Timing.FRESH_NS);
+    }
+
+    /**
+     * Whether a value of this epoch may use a price by hand whose time has run out unmarked. The ledger marks such a price half a second
+     * early, so this takes a stall, which a value that uses a feed shows in its age.
+     */
+    public boolean mayOutliveAHandPrice(long epoch, long nowNs) {
+        long untilNs = epoch > appliedEpoch ? vouchedUntilNs : vouchedUntilByEpochNs.get(slot(epoch));
+        return untilNs <= time.bounds().earlyNs(nowNs);
+    }
+
+    /** The ledger says until when all the prices by hand that it has not marked old are good. */
+    public synchronized void vouchedUntil(long timeNs) {
+        vouchedUntilNs = timeNs;
+        vouchedUntilByEpochNs.accumulateAndGet(slot(appliedEpoch), timeNs, Math::min);
     }
 
     /**
@@ -227,6 +248,7 @@ public final class Freshness {
         if (hasMentions || followsSnapshot) {
             epochOfLastMention = epoch;
         }
+        vouchedUntilByEpochNs.set(slot(epoch), vouchedUntilNs);
         appliedEpoch = epoch;
         return followsSnapshot;
     }

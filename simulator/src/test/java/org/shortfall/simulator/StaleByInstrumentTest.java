@@ -17,6 +17,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.PriceOverride;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.ledger.Inputs;
 import org.shortfall.model.Answer;
@@ -242,6 +245,29 @@ class StaleByInstrumentTest {
                     .extracting(Reason::cause)
                     .containsExactly(Reason.Cause.OLD_PRICE);
             submit(s, new Tick("NOTE", OPENING * ONE, nowNs(s) - 20 * MS).goodUntil(Long.MAX_VALUE));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"manual, 50", "manual, 700", "quiet, 50", "quiet, 700"})
+    void soItIsFromThatVeryMomentIfTheShardStallsJustBefore(String feed, int stallsEarlierMs) {
+        Scenario.play(s -> {
+            open(s);
+            s.c.losePower();
+            long untilNs = (nowNs(s) / (1_000 * MS) + 4) * 1_000 * MS;
+            submit(s, stock("S0", feed));
+            submit(s, new PriceOverride("S0", OPENING * ONE, "kim", "halted", nowNs(s)).goodUntil(untilNs));
+            s.run((int) ((untilNs - nowNs(s)) / MS) - 1_000);
+            assertThat(read(s, s.b, "one").stale()).isFalse();
+
+            s.run((int) ((untilNs - nowNs(s)) / MS) - stallsEarlierMs);
+            s.a.diskStalledUntilNs = s.simulation.timeline.nowNs() + 3_000 * MS;
+            s.run(stallsEarlierMs + 1);
+            assertThat(List.of(read(s, s.a, "one"), read(s, s.b, "one"))).allMatch(Answer::stale);
+
+            s.c.start();
+            s.run(5_000);
+            submit(s, new PriceOverride("S0", OPENING * ONE, "kim", "halted", nowNs(s)).goodUntil(Long.MAX_VALUE));
         });
     }
 

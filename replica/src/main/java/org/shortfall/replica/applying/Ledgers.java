@@ -142,6 +142,13 @@ public final class Ledgers {
         }
 
         @Override
+        public void vouchedUntil(long timeNs) {
+            if (equals(newest)) {
+                desk.freshness().vouchedUntil(timeNs);
+            }
+        }
+
+        @Override
         public void epochNeededAt(long timeNs) {
             if (equals(newest)) {
                 desk.cutAt(timeNs);

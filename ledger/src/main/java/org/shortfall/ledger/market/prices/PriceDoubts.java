@@ -66,7 +66,7 @@ public final class PriceDoubts {
         confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
         vouched = new VouchedPrices(state);
-        manual = new ManualPrices(state);
+        manual = new ManualPrices(state, effects);
         quiet = new QuietPrices(state);
         ahead = new PricesAhead(state);
         earlyActions = new EarlyActions(state);
