@@ -10,5 +10,13 @@
   | 3050 with whole seconds | A peer came to disagree while its mention waited at the leader. Its report of what it lacks left out instruments that the journal had yet to name | An instrument counts as named from when a site mentions it. So the report has it, and the leader passes over the mention |
   | 332 with whole seconds | A slow peer's price won just after the mention. The rule for handovers waits until a tick's time is 100 ms past, and that second had only just ended | A relay whose own watermark is 100 ms behind the leader's shows such a handover too |
 
-- **Test:** `AnyCopyTest.soItIsWhenAPeersPriceOutbidsTheCopyThatWouldNameIt` and `soItIsWithWholeSecondsOnSeedsThatOnceFailed`. All four seeds failed before.
+  A run of 20,000 seeds on those fixes failed four more.
+
+  | Seeds | What happened | Fix |
+  |---|---|---|
+  | 5746 and 8310 with whole seconds | A copy went on from the standing tick, and so forgot its own last price. When a slower copy brought that price back, it raised no dispute | It notes that price as replaced first |
+  | 9710 with whole seconds | As 332, but the relay had no watermark | A tie that a peer wins while it says that it is slow is a handover, whatever the tick's time |
+  | 6111 with failing nodes | A handover's drop was lost with its term, and the same node led again | A new term repeats the recent drops |
+
+- **Test:** `AnyCopyTest.soItIsWhenAPeersPriceOutbidsTheCopyThatWouldNameIt`, `soItIsWhenADropIsLostWithItsTerm` and `soItIsWithWholeSecondsOnSeedsThatOnceFailed`. Each of these seeds failed before its fix.
 - **Cost:** One look at the table for each instrument that is mentioned. A tick costs nothing more, and no message has changed.

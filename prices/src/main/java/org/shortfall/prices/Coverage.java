@@ -51,6 +51,7 @@ final class Coverage {
     void beginTerm(long nowNs) {
         ledSinceNs = nowNs;
         claimed.clear();
+        handovers.beginTerm();
     }
 
     /** A peer's mentions count only if its ticks come in time. The feed's watermark then waits for that peer's. */

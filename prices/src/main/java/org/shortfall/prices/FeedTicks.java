@@ -147,6 +147,11 @@ final class FeedTicks {
         return knows(id) && Corrections.mayTie(timeNs, timeNs(id));
     }
 
+    /** The feed has replaced the latest tick, which {@link #follow} is about to hide. */
+    void takeBack(int id) {
+        takenBack.add(id, price(id), timeNs(id));
+    }
+
     /** Goes on from the journal's tick, which is of this source time. */
     void follow(int id, long sourceNs, long price, long timeNs) {
         // The caller may know only a date of that time. Taken for the time itself, it would make the feed's next ticks

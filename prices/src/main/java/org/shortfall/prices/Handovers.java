@@ -23,14 +23,24 @@ final class Handovers {
     private final @Nullable Supply[] byFeed = new Supply[Limits.MAX_FEEDS];
 
     private final BitSet crossed = new BitSet();
+    private final RecentIds dropped = new RecentIds();
 
     Handovers(DeskState desk) {
         this.desk = desk;
     }
 
+    /** The last term's drops may have been lost with it, so they are made again. */
+    void beginTerm() {
+        crossed.or(dropped.all());
+    }
+
+    void tick(long nowNs) {
+        dropped.age(nowNs);
+    }
+
     /**
      * One instrument is handed over when a prompt copy names what only a slow one had. That shows as a tie between a relayed price
-     * and the standing one, for a time that is well past, which the slow copy wins. Call this before the marks are offered.
+     * and the standing one, which the slow copy wins. Call this before the marks are offered.
      *
      * @param farBehind a mask of the feeds in which the relay's own watermarks show that its copy has been overtaken
      */
@@ -42,10 +52,11 @@ final class Handovers {
                 continue;
             }
             int feed = desk.catalogue.assignments.feedOf(id);
-            boolean wins = desk.table.wouldStand(id, relayed.price(row), timeNs);
-            if ((wins && (farBehind & 1L << feed) != 0)
-                    || (desk.time.bounds().isSlow(LocalFeed.endOf(timeNs), nowNs)
-                            && desk.omissions.isSlowAt(wins ? peer : desk.options.self(), feed))) {
+            boolean isWonByASlowCopy = desk.table.wouldStand(id, relayed.price(row), timeNs)
+                    ? (farBehind & 1L << feed) != 0 || desk.omissions.isSlowAt(peer, feed)
+                    : desk.time.bounds().isSlow(LocalFeed.endOf(timeNs), nowNs)
+                            && desk.omissions.isSlowAt(desk.options.self(), feed);
+            if (isWonByASlowCopy) {
                 crossed.set(id);
                 desk.mentions.bar(id);
             }
@@ -85,7 +96,6 @@ final class Handovers {
                 addCrossed(drops, each.feed());
             }
         }
-        crossed.clear();
         return drops;
     }
 
@@ -107,6 +117,8 @@ final class Handovers {
     private void addCrossed(List<Mentions> drops, int feed) {
         BitSet tied = desk.catalogue.assignments.among(crossed, feed);
         if (!tied.isEmpty()) {
+            crossed.andNot(tied);
+            dropped.addAll(tied);
             drops.add(new Mentions(
                     desk.catalogue.assignments.name(feed), tied.stream().boxed().toList()));
         }

@@ -102,6 +102,7 @@ final class Ties {
                 && !mayBeBehind
                 && latest.isCorrectedBy(id, price, sourceNs)
                 && isOutcounted(feed, id, sourceNs)) {
+            latest.takeBack(id);
             latest.follow(id, sourceNs, standing, standingNs);
         }
         boolean wasUnproven = latest.unproven.get(id);

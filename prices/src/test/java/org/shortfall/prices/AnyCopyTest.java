@@ -74,7 +74,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500})
+    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500, 5746, 8310, 9710})
     void soItIsWithWholeSecondsOnSeedsThatOnceFailed(long seed) {
         soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
     }
@@ -88,6 +88,11 @@ class AnyCopyTest {
     @Test
     void soItIsWhenAPeersPriceOutbidsTheCopyThatWouldNameIt() {
         soItIsWhenNodesFailAndMessagesAreLostToo(3_078);
+    }
+
+    @Test
+    void soItIsWhenADropIsLostWithItsTerm() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(6_111);
     }
 
     private void play(Runnable someFault) {
