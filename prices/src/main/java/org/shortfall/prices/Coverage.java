@@ -44,7 +44,7 @@ final class Coverage {
     Coverage(DeskState desk, Relays relays) {
         this.desk = desk;
         this.relays = relays;
-        handovers = new Handovers(desk);
+        handovers = new Handovers(desk, relays);
         claimed = new Watermarks(desk.catalogue.assignments, desk.time);
     }
 
@@ -65,15 +65,6 @@ final class Coverage {
             waiting.add(new Waiting(introduction, mentions));
             introductions.add(introduction);
         }
-    }
-
-    /** A mask of the feeds in which these watermarks of a peer's are far behind what this term has claimed. */
-    long farBehindAmong(List<Watermark> relayed) {
-        long feeds = 0;
-        for (Watermark each : relayed) {
-            feeds |= claimed.covers(each.feed(), each.timeNs() + MOST_BEHIND_NS) ? 1L << each.feed() : 0;
-        }
-        return feeds;
     }
 
     /** Lets a copy name instruments once it has reached the feed's watermark, which would cover them at once. */

@@ -3,6 +3,7 @@ package org.shortfall.prices;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
@@ -16,17 +17,24 @@ import org.shortfall.protocol.Watermark;
  * the leader drops the instruments that have had two prices for one time, and a copy that agrees with the journal names them again.
  */
 final class Handovers {
+    /** The far site's relays are not this far behind on an ordinary day. */
+    private static final long OVERTAKEN_NS = Coverage.MOST_BEHIND_NS / 2;
+
     /** @param peersGuardedUntilNs the guard against only those ties that a peer wins, which is never the shorter */
     private record Supply(Watermark watermark, boolean isOwn, long guardedUntilNs, long peersGuardedUntilNs) {}
 
     private final DeskState desk;
+    private final Relays relays;
+    private final List<RecentIds> wonByPeer;
     private final @Nullable Supply[] byFeed = new Supply[Limits.MAX_FEEDS];
 
     private final BitSet crossed = new BitSet();
     private final RecentIds dropped = new RecentIds();
 
-    Handovers(DeskState desk) {
+    Handovers(DeskState desk, Relays relays) {
         this.desk = desk;
+        this.relays = relays;
+        wonByPeer = Stream.generate(RecentIds::new).limit(desk.options.members()).toList();
     }
 
     /** The last term's drops may have been lost with it, so they are made again. */
@@ -36,15 +44,19 @@ final class Handovers {
 
     void tick(long nowNs) {
         dropped.age(nowNs);
+        wonByPeer.forEach(won -> won.age(nowNs));
+    }
+
+    /** A peer's price has replaced another for the same time. */
+    void won(int peer, int id) {
+        wonByPeer.get(peer).add(id);
     }
 
     /**
      * One instrument is handed over when a prompt copy names what only a slow one had. That shows as a tie between a relayed price
      * and the standing one, which the slow copy wins. Call this before the marks are offered.
-     *
-     * @param farBehind a mask of the feeds in which the relay's own watermarks show that its copy has been overtaken
      */
-    void noteCrossings(int peer, Marks relayed, long farBehind, long nowNs) {
+    void noteCrossings(int peer, Marks relayed, long nowNs) {
         for (int row = 0; row < relayed.size(); row++) {
             int id = relayed.instrument(row);
             long timeNs = relayed.timeNs(row);
@@ -53,7 +65,7 @@ final class Handovers {
             }
             int feed = desk.catalogue.assignments.feedOf(id);
             boolean isWonByASlowCopy = desk.table.wouldStand(id, relayed.price(row), timeNs)
-                    ? (farBehind & 1L << feed) != 0 || desk.omissions.isSlowAt(peer, feed)
+                    ? desk.omissions.isSlowAt(peer, feed)
                     : desk.time.bounds().isSlow(LocalFeed.endOf(timeNs), nowNs)
                             && desk.omissions.isSlowAt(desk.options.self(), feed);
             if (isWonByASlowCopy) {
@@ -92,11 +104,34 @@ final class Handovers {
                 desk.table.wonByPeers.remove(tied);
                 crossed.or(tied);
             }
+            crossOvertaken(each, nowNs);
             if (!crossed.isEmpty()) {
                 addCrossed(drops, each.feed());
             }
         }
         return drops;
+    }
+
+    /** A price that a slow peer has put in holds only up to that peer's watermark, so it can't stay named under a much later one. */
+    private void crossOvertaken(Watermark claimed, long nowNs) {
+        for (int peer = 0; peer < wonByPeer.size(); peer++) {
+            RecentIds won = wonByPeer.get(peer);
+            if (!won.all().isEmpty()
+                    && relays.watermarksOf(peer).stream().anyMatch(relayed -> isOvertaken(relayed, claimed, nowNs))) {
+                BitSet tied = desk.catalogue.assignments.among(won.all(), claimed.feed());
+                won.remove(tied);
+                crossed.or(tied);
+                tied.stream().forEach(desk.mentions::bar);
+            }
+        }
+    }
+
+    /** A peer relays its watermarks only while they are needed, so an old one says nothing of its copy now. */
+    private boolean isOvertaken(Watermark relayed, Watermark claimed, long nowNs) {
+        return relayed.feed() == claimed.feed()
+                && claimed.timeNs() - relayed.timeNs() >= OVERTAKEN_NS
+                && nowNs - relayed.heardAtNs() < Coverage.MOST_BEHIND_NS
+                && desk.time.bounds().isNearlyStale(relayed.timeNs(), relayed.heardAtNs());
     }
 
     /** Beside a watermark that has stood still until it is stale, a slow copy does not look late either. */

@@ -147,6 +147,10 @@ final class LocalFeed {
         return bounds.isSlow(messageWatermarkNs, advancedAtNs);
     }
 
+    boolean isNearlyStale(TimeBounds bounds) {
+        return bounds.isNearlyStale(messageWatermarkNs, advancedAtNs);
+    }
+
     /** A replay may have replaced a price that the copy's watermark covers, and that was still being withheld. */
     boolean hasGoneBack() {
         return messageWatermarkNs < Math.min(watermarkNs, beforeBreakNs);

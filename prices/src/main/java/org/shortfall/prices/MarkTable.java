@@ -160,7 +160,8 @@ final class MarkTable {
         latestTimeNs = Math.max(latestTimeNs, ticks.latestNs());
     }
 
-    void offer(Marks marks) {
+    /** @param won takes each instrument whose mark has won a tie */
+    void offer(Marks marks, IntConsumer won) {
         makeRoomFor(marks);
         for (int row = 0; row < marks.size(); row++) {
             if (row % AT_ONCE == 0) {
@@ -168,6 +169,7 @@ final class MarkTable {
             }
             if (offer(marks.instrument(row), marks.price(row), marks.timeNs(row))) {
                 wonByPeers.add(marks.instrument(row));
+                won.accept(marks.instrument(row));
             }
             unrelayed.remove(marks.instrument(row));
             latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));

@@ -137,10 +137,12 @@ final class Ties {
                 boolean mayBeOld = wasBroken || (wasUnproven && !follows) || feed.mayBeFromACache(sourceNs);
                 // A prompter copy may have conflated that winner away, and then only this copy can take it back.
                 boolean endsItsOwn = follows && hadWon;
+                // The feed may have gone back to the standing price, and a nearly stale copy would say so too late.
+                boolean isOvertaken = isFarBehind(message.feed(), feed) || (isLate && feed.isNearlyStale(time.bounds()));
                 isWithheld = isIgnored
                         || isFirstWord
                         || (wins
-                                && ((isFarBehind(message.feed(), feed) && !endsItsOwn)
+                                && ((isOvertaken && !endsItsOwn)
                                         || (mayBeBehind && !follows)
                                         || (mayBeOld && hasReturned(feed, id))));
             }

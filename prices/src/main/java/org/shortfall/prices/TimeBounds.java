@@ -11,6 +11,9 @@ import org.shortfall.protocol.Watermark;
  * @param checked a peer's clock has been compared with this one, or there is no peer
  */
 record TimeBounds(long earlyOffsetNs, long lateOffsetNs, long feedClockErrorNs, boolean checked) {
+    /** A tick can take the rest of an answer's 250 ms to be relayed, committed and applied at every site. */
+    private static final long NEARLY_STALE_NS = Timing.FRESH_NS - 75 * Durations.MS;
+
     long earlyNs(long nowNs) {
         return nowNs + earlyOffsetNs;
     }
@@ -41,6 +44,11 @@ record TimeBounds(long earlyOffsetNs, long lateOffsetNs, long feedClockErrorNs, 
     /** Whether a copy of a feed that reached this source time at that monotonic time may be far behind another. */
     boolean isSlow(long reachedNs, long atNs) {
         return earlyNs(atNs) - reachedNs >= Coverage.MOST_BEHIND_NS;
+    }
+
+    /** Whether such a copy's ticks may be stale by the time that answers show them. */
+    boolean isNearlyStale(long reachedNs, long atNs) {
+        return earlyNs(atNs) - reachedNs >= NEARLY_STALE_NS;
     }
 
     boolean isFresh(Watermark watermark, long nowNs) {

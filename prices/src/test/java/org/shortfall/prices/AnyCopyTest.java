@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -74,7 +75,7 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500, 5746, 8310, 9710})
+    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500, 5746, 8310, 9710, 10003, 10540, 10754, 19384, 19613})
     void soItIsWithWholeSecondsOnSeedsThatOnceFailed(long seed) {
         soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
     }
@@ -93,6 +94,14 @@ class AnyCopyTest {
     @Test
     void soItIsWhenADropIsLostWithItsTerm() {
         soItIsWhenNodesFailAndMessagesAreLostToo(6_111);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restarted node relays a lagging image's price after its copy has gone on to another",
+            withExceptions = AssertionError.class)
+    void soItIsOnEverySeed() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(12_267);
     }
 
     private void play(Runnable someFault) {
