@@ -41,7 +41,8 @@ final class Bearer {
     /** Throws unless this node allows the call, and says whether it may have missed a revocation. */
     boolean requireRole() {
         Grant held = grant.get().withoutLapse();
-        Grant.Refusal refusal = held.refusalOf(needed);
+        // A feed's message is for every shard at its site, so one shard's outage must not stop it.
+        Grant.Refusal refusal = needed == Role.PRICES ? held.refusalOnceCleared(needed) : held.refusalOf(needed);
         if (refusal != null) {
             throw HttpFailure.of(refusal);
         }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -372,6 +374,32 @@ class TokenTest {
             cluster.startNode("c1");
             HttpCluster.await(() -> cluster.get("c1", "/readyz").status() == 200);
         }
+    }
+
+    @Test
+    void aNodeThatHasLostItsPeersPassesOnAFeedWhoseTokenALeaderClears() throws Exception {
+        String kept = issueForFeeds("quotes");
+        String revoked = issueForFeeds("old-quotes");
+        revoke(cluster, "old-quotes").ok();
+        try (ShortfallClient node = ShortfallClient.open(
+                ClientOptions.ofNode(cluster.folder, cluster.folder.config().node("c1")))) {
+            for (Grant.Knowledge knowledge : List.of(Grant.Knowledge.BEHIND, Grant.Knowledge.LAPSED)) {
+                Access cutOff = _ -> () -> new Grant(Set.of(Role.PRICES), knowledge);
+                Function<String, CompletableFuture<HttpReply>> publish =
+                        secret -> new Bearer(secret, Role.PRICES, false, false, cutOff, new Revocations(node))
+                                .whenAllowed(() -> CompletableFuture.completedFuture(HttpReply.ok(Json.object("status", "accepted"))));
+
+                assertThat(publish.apply(kept).join()).isNotNull();
+                assertThatThrownBy(publish.apply(revoked)::join).hasMessageContaining("unknown or revoked");
+            }
+        }
+    }
+
+    private static String issueForFeeds(String name) throws Exception {
+        return cluster.post("a1", "/v1/tokens", "{'name':'" + name + "','roles':['prices'],'feeds':['quotes']}")
+                .ok()
+                .get("secret")
+                .asText();
     }
 
     private static String issue(HttpCluster at, String name, String role) throws Exception {

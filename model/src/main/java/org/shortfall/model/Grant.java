@@ -91,12 +91,18 @@ public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
 
     /** Null if a call that needs the role is allowed. */
     public @Nullable Refusal refusalOf(Role needed) {
+        Refusal refusal = refusalOnceCleared(needed);
+        return refusal != null || knowledge != Knowledge.BEHIND || needed == Role.READ ? refusal : CANNOT_TELL;
+    }
+
+    /** The same for a call that waits until a leader has said that the token is not revoked. */
+    public @Nullable Refusal refusalOnceCleared(Role needed) {
         if (refusal() != null) {
             return refusal();
         }
         if (!roles.contains(needed) && !roles.contains(Role.ADMIN)) {
             return new Refusal(Cause.LACKS_ROLE, "the API token lacks the role " + needed.label());
         }
-        return knowledge != Knowledge.BEHIND || needed == Role.READ ? null : CANNOT_TELL;
+        return null;
     }
 }
