@@ -14,13 +14,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -387,7 +386,8 @@ class TokenTest {
                 Access cutOff = _ -> () -> new Grant(Set.of(Role.PRICES), knowledge);
                 Function<String, CompletableFuture<HttpReply>> publish =
                         secret -> new Bearer(secret, Role.PRICES, false, false, cutOff, new Revocations(node))
-                                .whenAllowed(() -> CompletableFuture.completedFuture(HttpReply.ok(Json.object("status", "accepted"))));
+                                .whenAllowed(() -> CompletableFuture.completedFuture(
+                                        HttpReply.ok(Json.object("status", "accepted"))));
 
                 assertThat(publish.apply(kept).join()).isNotNull();
                 assertThatThrownBy(publish.apply(revoked)::join).hasMessageContaining("unknown or revoked");

@@ -79,7 +79,8 @@ public final class Freshness {
     private volatile long vouchedUntilNs = Long.MAX_VALUE;
 
     /** The same as of each recent epoch, since the workers may still answer from one that the ledger has left. */
-    private final AtomicLongArray vouchedUntilByEpochNs = new AtomicLongArray(LongStream.generate(() -> Long.MAX_VALUE).limit(EPOCHS_KEPT).toArray());
+    private final AtomicLongArray vouchedUntilByEpochNs = new AtomicLongArray(
+            LongStream.generate(() -> Long.MAX_VALUE).limit(EPOCHS_KEPT).toArray());
 
     /** The ledger has been waiting since a monotonic time for an epoch of this wall time. */
     private record Needed(long timeNs, long sinceNs) {}

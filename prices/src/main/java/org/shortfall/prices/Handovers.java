@@ -34,7 +34,8 @@ final class Handovers {
     Handovers(DeskState desk, Relays relays) {
         this.desk = desk;
         this.relays = relays;
-        wonByPeer = Stream.generate(RecentIds::new).limit(desk.options.members()).toList();
+        wonByPeer =
+                Stream.generate(RecentIds::new).limit(desk.options.members()).toList();
     }
 
     /** The last term's drops may have been lost with it, so they are made again. */

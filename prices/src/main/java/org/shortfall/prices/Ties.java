@@ -138,7 +138,8 @@ final class Ties {
                 // A prompter copy may have conflated that winner away, and then only this copy can take it back.
                 boolean endsItsOwn = follows && hadWon;
                 // The feed may have gone back to the standing price, and a nearly stale copy would say so too late.
-                boolean isOvertaken = isFarBehind(message.feed(), feed) || (isLate && feed.isNearlyStale(time.bounds()));
+                boolean isOvertaken =
+                        isFarBehind(message.feed(), feed) || (isLate && feed.isNearlyStale(time.bounds()));
                 isWithheld = isIgnored
                         || isFirstWord
                         || (wins

@@ -75,7 +75,11 @@ class AnyCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500, 5746, 8310, 9710, 10003, 10540, 10754, 19384, 19613})
+    @ValueSource(
+            longs = {
+                194, 242, 332, 393, 596, 1271, 1718, 1807, 2811, 2890, 3050, 3500, 5746, 8310, 9710, 10003, 10540,
+                10754, 19384, 19613
+            })
     void soItIsWithWholeSecondsOnSeedsThatOnceFailed(long seed) {
         soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
     }

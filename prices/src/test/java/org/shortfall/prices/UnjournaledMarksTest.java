@@ -12,8 +12,8 @@ import org.shortfall.protocol.FeedMessage;
 class UnjournaledMarksTest {
     private final MarkTable table = new MarkTable();
     private final FeedAssignments assignments = new FeedAssignments();
-    private final UnjournaledMarks backlog =
-            new UnjournaledMarks(1, table, assignments, new MentionTracker(new FeedInstruments(), table.rows, _ -> false));
+    private final UnjournaledMarks backlog = new UnjournaledMarks(
+            1, table, assignments, new MentionTracker(new FeedInstruments(), table.rows, _ -> false));
 
     @Test
     void aWaitingMarkLimitsTheFeedThatItsInstrumentHasMovedTo() {

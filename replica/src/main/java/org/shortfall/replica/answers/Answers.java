@@ -245,7 +245,10 @@ public final class Answers {
                     : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
             ofState = progress.isDecidingShardSilent() ? Reason.join(DECIDING_SHARD_SILENT, ofState) : ofState;
-            if (!isOutOfTouch && freshness.withoutManual(feeds) == 0 && (freshness.isEpochOverdue(agedAtNs) || (feeds != 0 && freshness.mayOutliveAHandPrice(epoch, agedAtNs)))) {
+            if (!isOutOfTouch
+                    && freshness.withoutManual(feeds) == 0
+                    && (freshness.isEpochOverdue(agedAtNs)
+                            || (feeds != 0 && freshness.mayOutliveAHandPrice(epoch, agedAtNs)))) {
                 ofState = Reason.join(STALLED, ofState);
             } else if (!isOutOfTouch
                     && (isOld ? freshness.isTimeInDoubt(agedAtNs) : freshness.mayBeDueUnseen(agedAtNs))) {
