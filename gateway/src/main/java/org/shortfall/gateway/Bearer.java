@@ -77,10 +77,21 @@ final class Bearer {
         // A node that is cut off must go on saying so in its metrics and its status.
         boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyNodes;
         CompletableFuture<Boolean> cleared = revocations.isCleared(apiToken, needed != Role.READ || hasLapsed);
-        return (hasLapsed && needed == Role.READ ? orLapsed(cleared) : cleared).thenAccept(isCleared -> {
+        return (hasLapsed && needed == Role.READ ? orLapsed(cleared) : orRefused(cleared)).thenAccept(isCleared -> {
             if (!isCleared) {
                 throw HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal()));
             }
+        });
+    }
+
+    /** If this node would refuse the call on its own word, that refusal stands unless a leader answers soon. */
+    private CompletableFuture<Boolean> orRefused(CompletableFuture<Boolean> cleared) {
+        Grant.Refusal own = grant.get().withoutLapse().refusalOf(needed);
+        if (own == null) {
+            return cleared;
+        }
+        return cleared.orTimeout(LEADER_WAIT_MS, TimeUnit.MILLISECONDS).exceptionally(_ -> {
+            throw HttpFailure.of(own);
         });
     }
 
