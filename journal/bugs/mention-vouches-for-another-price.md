@@ -25,6 +25,11 @@
   | 10003, 10540, 10754, 19384 and 19613 with whole seconds | In the four that were traced, a copy over 200 ms late won a tie with a price from before the journal's watermark. Its next price came just too late | A copy that is 175 ms late withholds such a price. If it could not know, the leader drops what it has won once another copy is 50 ms ahead of it |
   | 12267 with failing nodes | A node that had just started took a price from a lagging image, and relayed it 200 ms later, when its copy had restarted with another | **Open:** `soItIsOnEverySeed` is expected to fail. Withdrawing the price at the second image would lose a true correction if that image came from a cache |
 
+  **The bug is narrowed, and still open.** The final code was run on seeds 100001 to 110000 in each of three forms. These failed, and each fails on the earlier code too:
+  105102, 106147 and 107111; 100459 with failing nodes; and 106990 and 109675 with whole seconds.
+  In the three that were traced, a slow copy relayed an ordinary tick, which met a prompt copy's later price for the same time only at the leader, and won as the higher.
+  `soItIsOnEverySeedWithWholeSeconds` is expected to fail. Each round of single fixes has left about as many seeds. A relay that always said how far its copy had come would let the leader order any two such prices, and needs a new message.
+
 - **Test:** `AnyCopyTest.soItIsWhenAPeersPriceOutbidsTheCopyThatWouldNameIt`, `soItIsWhenADropIsLostWithItsTerm` and `soItIsWithWholeSecondsOnSeedsThatOnceFailed`. Each of these seeds failed before its fix.
 - **Cost:** One look at the table for each instrument that is mentioned. A tick costs nothing more, and no message has changed. Of two million simulated reads of a feed with whole seconds, whose handlers conflate and overtake each other, 19 are stale where none was. If all its copies are 120 ms late, 1.7% are where 1.3% were.
 - **What failed:** The leader first dropped what any copy 100 ms late had won. With every copy 120 to 160 ms late, a quarter of the reads were then stale, against one in a thousand before and now.

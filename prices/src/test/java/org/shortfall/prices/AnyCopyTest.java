@@ -108,6 +108,14 @@ class AnyCopyTest {
         soItIsWhenNodesFailAndMessagesAreLostToo(12_267);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the leader admits a peer's mention although that peer's price has lost a tie",
+            withExceptions = AssertionError.class)
+    void soItIsOnEverySeedWithWholeSeconds() {
+        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(106_990);
+    }
+
     private void play(Runnable someFault) {
         for (int fault = 0; fault < 20; fault++) {
             someFault.run();
