@@ -25,3 +25,6 @@ A model imitated that on six cores. It ran the tests beside busy loops, and stop
 ## What is left
 
 Commands and many tests still have fixed timeouts, and a stall of several seconds will fail them. `BenchTest` gives its parts 8 s to connect.
+
+`RollingRestartIT` passed with all its processes stopped together. It then failed with no stops, on six shared cores of a machine at a load average of about 50, with marked ages of up to 442 ms.
+They came as a node started, and as the lead was handed to it, [as they have before](bugs/rolling-restart-on-a-starved-machine.md). `Stalls` saw no stall then. It can't see a busy node's wait for a shared core or disk, which is the likely cause and was not proved.
