@@ -33,5 +33,5 @@ The test now has an operator dismiss exactly those two gaps, where the venue did
 
 ## What is left
 
-A report that is queued outside the declared hours, with no hours, or before a first Logon that is not overdue, and is discarded by a reset, leaves no sign.
+A report that is queued outside the declared hours, or before a first Logon that is not overdue, and is discarded by a reset, leaves no sign.
 `ProvedHoursTest` and `UnprovenLogonTest` have these as expected failures, and `VenueRun` does not make them.

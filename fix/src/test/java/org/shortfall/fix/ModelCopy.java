@@ -168,7 +168,7 @@ final class ModelCopy {
             hasQueuedReports = false;
             isLogoutOfOldSequence = time.chance(0.6);
             if (isLogoutOfOldSequence) {
-                hasResetWithinHours |= run.isAlwaysDue;
+                hasResetWithinHours = true;
                 renumber();
             }
         }

@@ -90,9 +90,6 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With no hours, it sends just what a venue sends that made no report meanwhile",
-            withExceptions = AssertionError.class)
     void soIsAResetThatDiscardsAReportOfASessionWithNoHours() {
         ModelVenue venue = queueAReportAfterALogout(true, NONE);
         venue.renumber();

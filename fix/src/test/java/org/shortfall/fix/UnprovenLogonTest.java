@@ -20,12 +20,14 @@ import org.shortfall.model.SessionHours;
 
 /** Reconnections at which the sequence numbers look right although fills are gone, on simulated time. */
 class UnprovenLogonTest {
+    private static final String OVER_FOR_THE_DAY = "Mon-Fri 09:00-10:00 UTC";
     private static final Duration A_WHILE = Duration.ofSeconds(10);
 
     private final Timeline time = new Timeline(1);
     private final SimulatedCluster cluster = new SimulatedCluster(time);
     private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
     private ModelVenue venue;
+    private String hours = SessionHours.NONE;
 
     @AfterEach
     void close() {
@@ -33,7 +35,7 @@ class UnprovenLogonTest {
     }
 
     private SimulatedNode logOn(@Nullable Boolean declaresResends, boolean keepsReports) {
-        FixSession session = SESSION.withDelivery(null, declaresResends, SessionHours.NONE, null, null);
+        FixSession session = SESSION.withDelivery(null, declaresResends, hours, null, null);
         cluster.declare(session);
         venue = new ModelVenue(time, session, keepsReports);
         return cluster.logOn(venue, "a1");
@@ -168,7 +170,17 @@ class UnprovenLogonTest {
     @ExpectedToFail(
             value = "It sends just what a venue sends that goes on with its sequence after a Logout",
             withExceptions = AssertionError.class)
+    void fillsThatAreDiscardedOutsideTheDeclaredHoursAreALoss() {
+        hours = OVER_FOR_THE_DAY;
+        assertFlaggedIfANewSequenceReachesTheOldNumber();
+    }
+
+    @Test
     void aNewSequenceThatReachesTheOldNumberAfterALogoutAndResendsNothingIsALoss() {
+        assertFlaggedIfANewSequenceReachesTheOldNumber();
+    }
+
+    private void assertFlaggedIfANewSequenceReachesTheOldNumber() {
         int next = logOutWhenIdle();
         venue.renumber();
         trade(next - 1);
@@ -196,6 +208,7 @@ class UnprovenLogonTest {
 
     @Test
     void itIsALossIfTheVenueHasResetOurNumbersToo() {
+        hours = OVER_FOR_THE_DAY;
         SimulatedNode node = logOn(false, false);
         int next = tradeAndLogOut();
         venue.renumber();
@@ -209,6 +222,7 @@ class UnprovenLogonTest {
     @ParameterizedTest
     @CsvSource({"false, false, 2", "true, false, 1", "false, true, 1"})
     void aRequestForOurMessagesIsOtherwiseQuiet(boolean keepsReports, boolean resets, int first) {
+        hours = OVER_FOR_THE_DAY;
         SimulatedNode node = logOn(null, keepsReports);
         tradeAndLogOut();
         if (resets) {
@@ -317,6 +331,7 @@ class UnprovenLogonTest {
 
     @Test
     void aVenueThatNeverResendsIsQuietAfterALogout() {
+        hours = OVER_FOR_THE_DAY;
         logOutWhenIdle();
         returnElsewhere();
         assertThat(cluster.otherFlags(trades)).isEmpty();

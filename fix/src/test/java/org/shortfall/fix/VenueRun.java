@@ -135,9 +135,9 @@ final class VenueRun implements AutoCloseable {
         hasQueuedEverywhere = false;
     }
 
-    /** False while a report waits that was made outside the declared hours, or before a first Logon that is not overdue. */
+    /** False while a report waits that was made before the source's first Logon, unless that is overdue. */
     boolean isEveryReportDue() {
-        return !hasQueuedEverywhere || (isAlwaysDue && hasEverLoggedOn) || isOverdueBy(PROMISED);
+        return !hasQueuedEverywhere || hasEverLoggedOn || isOverdueBy(PROMISED);
     }
 
     /** For a session that has never logged on. */

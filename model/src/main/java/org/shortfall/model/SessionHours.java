@@ -27,6 +27,7 @@ public final class SessionHours {
     /** For a counterparty that keeps no schedule, and logs on whenever it has something to report. */
     public static final String NONE = "none";
 
+    private static final SessionHours AT_ANY_TIME = parse(ALWAYS, List.of());
     private static final Period NEVER = new Period(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** The end is exclusive. {@link Long#MAX_VALUE} stands for a time that never comes. */
@@ -132,9 +133,14 @@ public final class SessionHours {
         return !range.end.isAfter(range.start);
     }
 
+    /** When the counterparty may trade. */
+    public SessionHours ofTrading() {
+        return days.isEmpty() ? AT_ANY_TIME : this;
+    }
+
     /** Whether the counterparty is known not to trade then. One that keeps no schedule may at any time. */
     public boolean isClosedAt(long timeNs) {
-        return !days.isEmpty() && periodFrom(timeNs).startNs() > timeNs;
+        return ofTrading().periodFrom(timeNs).startNs() > timeNs;
     }
 
     /** The period that contains this time, or else the next one. */

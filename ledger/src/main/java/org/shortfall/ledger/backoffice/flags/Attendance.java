@@ -21,6 +21,7 @@ import org.shortfall.protocol.ByteWriter;
 final class Attendance {
     private final Gaps gaps;
     private Declaration declared;
+    /** When it must be logged on. */
     private SessionHours hours;
     /** Its hours before this time are accounted for. */
     private long absentSinceNs = UNDATED;
@@ -65,7 +66,7 @@ final class Attendance {
         if (session != null && own.hasBegun()) {
             boolean isBroken = !own.isSettled() && hasHoursBetween(provedNs, span.sinceNs());
             if (isBroken && !isStoodInFor) {
-                session.loseAbsence(periodAfter(provedNs).startNs());
+                session.loseAbsence(periodAfter(hours.ofTrading(), provedNs).startNs());
                 own.settle(nowNs);
                 closeGap();
             }
@@ -125,7 +126,7 @@ final class Attendance {
 
     /** Whether its hours say that the counterparty has not traded since then.  */
     boolean isClosedSince(long sinceNs, long nowNs) {
-        return hours.isClosedAt(nowNs) && periodAfter(sinceNs).startNs() > nowNs;
+        return hours.isClosedAt(nowNs) && periodAfter(hours, sinceNs).startNs() > nowNs;
     }
 
     /** Clocks differ, so a Logon in the first seconds of a period misses nothing. */
@@ -133,23 +134,23 @@ final class Attendance {
         if (toNs <= fromNs) {
             return false;
         }
-        long dueNs = periodAfter(fromNs).startNs();
+        long dueNs = periodAfter(hours.ofTrading(), fromNs).startNs();
         return dueNs == fromNs || dueNs <= toNs - LEASE_NS;
     }
 
     private Period missedPeriod() {
-        return periodAfter(Math.max(absentSinceNs, excusedUntilNs));
+        return periodAfter(hours, Math.max(absentSinceNs, excusedUntilNs));
     }
 
     /** The first part of its hours from this time on. A Logout in the last seconds of a period misses nothing. */
-    private Period periodAfter(long fromNs) {
+    private static Period periodAfter(SessionHours hours, long fromNs) {
         Period period = hours.periodFrom(fromNs == Long.MAX_VALUE ? fromNs : fromNs + LEASE_NS);
         return new Period(Math.max(period.startNs(), fromNs), period.endNs());
     }
 
     /** The operator has dismissed this gap, or the session's own while it was logged on nowhere. */
     void excuse(long nowNs) {
-        Period present = hours.periodFrom(nowNs);
+        Period present = hours.ofTrading().periodFrom(nowNs);
         excusedUntilNs = present.startNs() <= nowNs ? present.endNs() : nowNs;
     }
 
