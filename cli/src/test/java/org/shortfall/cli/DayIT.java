@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
@@ -105,12 +106,15 @@ class DayIT {
 
     private void open() throws Exception {
         cluster = closedAtTheEnd(new UpCluster(scratch, 2));
+        // Both days pass in minutes, and the night between them must lie outside the venues' hours.
+        int opens = LocalTime.now(ZoneOffset.UTC).plusHours(8).getHour();
+        String hours = "Mon-Fri %d:00-%d:00 UTC".formatted(opens, (opens + 8) % 24);
         for (FixSession session : List.of(STOCKS, FUTURES)) {
             cluster.output(
                     "fix-session",
                     session.source(),
                     "--resends=true",
-                    "--hours=none",
+                    "--hours=" + hours,
                     "--sender",
                     session.senderCompId(),
                     "--fix-version",

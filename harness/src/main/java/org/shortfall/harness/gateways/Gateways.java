@@ -22,6 +22,7 @@ import org.shortfall.harness.workload.Source;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadAccounts;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.SessionHours;
 import org.shortfall.transport.Tls;
 
 /** Opens one site's connections to the cluster's HTTP and FIX ports. */
@@ -88,7 +89,10 @@ public final class Gateways {
 
     /** Refuses a run that the cluster's FIX sessions could not take. */
     public static void requireFixSessions(ClusterConfig cluster, int parts) {
-        if (!cluster.fixSessions().containsAll(FIX_SESSIONS)) {
+        List<FixSession> withoutHours = cluster.fixSessions().stream()
+                .map(each -> each.withDelivery(each.copy(), each.resends(), SessionHours.NONE, null, each.accounts()))
+                .toList();
+        if (!withoutHours.containsAll(FIX_SESSIONS)) {
             throw new InvalidInputException(
                     "--via fix needs six FIX sessions in the cluster, from BENCH1 to BENCH6, each with source = \"bench\" and book_tag = "
                             + FixWriter.BOOK_TAG);

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.model.SessionHours;
 import org.shortfall.model.SessionHours.Period;
@@ -150,7 +151,8 @@ final class Attendance {
 
     /** The operator has dismissed this gap, or the session's own while it was logged on nowhere. */
     void excuse(long nowNs) {
-        Period present = hours.ofTrading().periodFrom(nowNs);
+        boolean needsProof = gaps.state().versions.has(RuleChange.SESSIONS_PROVE_THEIR_HOURS);
+        Period present = (needsProof ? hours.ofTrading() : hours).periodFrom(nowNs);
         excusedUntilNs = present.startNs() <= nowNs ? present.endNs() : nowNs;
     }
 

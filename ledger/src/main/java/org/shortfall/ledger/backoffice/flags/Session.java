@@ -169,7 +169,7 @@ final class Session {
         for (Connection call : all(each -> !each.isConnectedAt(nowNs))) {
             overtakerOf(call).ifPresent(renumbered -> {
                 lose(List.of(call), renumbered);
-                coverage.settle(nowNs);
+                settle(coverage, nowNs);
                 coverage.interrupt();
             });
         }
@@ -213,11 +213,18 @@ final class Session {
             return;
         } else {
             lose(all(Connection::isWhole), renumbered);
-            coverage.settle(nowNs);
+            settle(coverage, nowNs);
         }
         renumbered.standing = Standing.WHOLE;
         if (!isOlder || !coverage.mayGoOnWith(renumbered)) {
             coverage.interrupt();
+        }
+    }
+
+    /** No snapshot holds this before version 7, so a replica that set it earlier would differ from one that has been restored. */
+    private void settle(Coverage coverage, long nowNs) {
+        if (gaps.state().versions.has(RuleChange.SESSIONS_PROVE_THEIR_HOURS)) {
+            coverage.settle(nowNs);
         }
     }
 
