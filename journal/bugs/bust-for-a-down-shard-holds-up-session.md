@@ -6,4 +6,11 @@
 - **Fix:** If a shard has not answered a batch's first look-up after 1 s, its messages go to a backlog of their own, in order, and the rest are booked. The bookmark still waits for all of them.
 - **Test:** `DownShardTest`, and `ShardsTest.aBustForAShardThatIsDownHoldsUpNoFillForAnother` on real nodes.
 - **Cost:** While a backlog exists, each batch is read twice.
-- **Still open:** A report that needs every shard still waits for them all, as one with PossResend, a bust of an unknown trade, or a cross between two shards does.
+
+## A report that needs every shard
+
+A new trade with PossResend, a bust of an unknown trade and a cross between two shards still held up the session. Now `Detours` sends such a report to the backlog with its
+account's later ones, and the other accounts' pass. It costs one more round trip in a batch that has such a report. The test is `DownShardTest.aReportThatNeedsEveryShardHoldsUpOnlyItsOwnAccount`.
+
+Booking the trade at once and searching later was rejected on paper. If the node died in between, the resent trade would be a known one, and nobody would search.
+A session can still wait while two shards are down.

@@ -7,4 +7,4 @@
 - **Test:** `DeclaredSpreadsTest`, and `DeclaredSessionsTest.aSummaryStillAwaitsItsLegsAfterARestart`.
 - **Cost:** For a source that declares `summaries` or `both`, each fill becomes an object, and reads and writes up to two notes in the store of ExecIDs. Any other fill pays one look-up of its source. Not timed.
 - **Options:** Counting at the gateway was rejected, since a failover forgets the count and the two forms may come on different sessions. Flagging at once was rejected, since some venues send every summary first.
-- **Limit:** If a venue gives its legs other OrderIDs, another fill of the account in the same second can hide a missing one. So can a leg that came in two parts.
+- **Later:** [A count alone could hide a leg](missing-leg-hidden-by-a-count.md).

@@ -54,7 +54,7 @@ import org.shortfall.protocol.service.TermsNews;
 
 /** Reports whose meaning depends on what came before, against real nodes. */
 class BookerTest extends BookerFixture {
-    private static final String LEGS = "555=2|600=ACME|624=1|687=10|637=50|600=BETA|624=2|687=20|637=20";
+    private static final String LEGS = "31=10|555=2|600=ACME|624=1|687=10|637=50|600=BETA|624=2|687=20|637=20";
 
     @Test
     void aContractThatWasJustFoundIsFoundAfreshOnceItsTermsOrNamesChange() {
@@ -782,7 +782,8 @@ class BookerTest extends BookerFixture {
         declare("summaries");
         assertThat(book(
                         report("17=S|442=3|" + LEGS),
-                        report("17=C|150=G|19=S|442=3|" + LEGS.replace("687=20", "687=15"))))
+                        report("17=C|150=G|19=S|442=3|"
+                                + LEGS.replace("687=20", "687=15").replace("31=10", "31=20"))))
                 .containsExactly(SAVED, SAVED);
         assertHolds("ACME 10", "BETA -15");
         assertThat(book(report("17=B|150=H|19=S|442=3"))).containsExactly(SAVED);
@@ -802,17 +803,26 @@ class BookerTest extends BookerFixture {
                 .containsExactly(SAVED);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A name that is not defined may be a product's code, so it is not compared",
-            withExceptions = AssertionError.class)
-    void soMustOneWhoseLegsAreNotDefined() {
+    @ParameterizedTest
+    @ValueSource(strings = {"600=UNLISTED|600=UNHEARD", "600=CL|609=FUT|600=CL|609=FUT", "600=ACME|600=CLH7"})
+    void soMustOneWhoseLegsAreNotDefined(String legs) {
         declare("summaries");
         book(report("17=S|442=3|" + LEGS));
 
-        book(report("17=B|150=H|19=S|442=3|555=2|600=UNLISTED|600=UNHEARD"));
+        book(report("17=B|150=H|19=S|442=3|555=2|" + legs));
 
-        assertThat(cluster.margin(account).incomplete()).isTrue();
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"600=ES", "600=ES|609=FUT", "600=ESH7"})
+    void itMayNameALegByItsRoot(String leg) {
+        declare("summaries");
+        book(report("17=S|442=3|31=1|555=2|600=ESH7|624=1|623=1|637=51|600=ACME|624=2|623=1|637=50"));
+
+        book(report("17=B|150=H|19=S|442=3|555=2|" + leg + "|600=ACME"));
+
+        assertHolds();
     }
 
     @Test

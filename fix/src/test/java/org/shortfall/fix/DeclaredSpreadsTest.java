@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
@@ -19,6 +20,7 @@ import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 
@@ -48,6 +50,10 @@ class DeclaredSpreadsTest {
             summaries, S3,     true
             summaries, uS,     true
             summaries, Sv,     true
+            summaries, Sn,     true
+            summaries, nS,     true
+            both,      12SQ,   true
+            both,      12SuvQ, false
             both,      S12,    false
             both,      1S2S1,  false
             both,      12ST34, false
@@ -61,6 +67,16 @@ class DeclaredSpreadsTest {
             both,      Su,     true
             both,      12ST3,  true
             both,      F12,    true
+            both,      Sux,    true
+            both,      xuS,    true
+            both,      Sxuv,   false
+            both,      Spq,    true
+            both,      pqS,    true
+            both,      Sp2,    true
+            both,      Spq2,   false
+            both,      Rpq,    true
+            both,      R12,    false
+            both,      uvR,    false
             """)
     void aLegThatComesTwiceOrNeverFlagsItsAccount(String spreads, String messages, boolean isFlagged) {
         declare(spreads);
@@ -97,6 +113,114 @@ class DeclaredSpreadsTest {
         declare("summaries");
         assertThat(bookOne(fieldsOf('S').replace("637=50", "637=0").replace("31=0", "31=" + net)))
                 .isEqualTo(result);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Under another OrderID, any fill of a leg's instrument and time may be that leg",
+            withExceptions = AssertionError.class)
+    void anOutrightTradeInAMissingLegsInstrumentDoesNotHideIt() {
+        aLegThatComesTwiceOrNeverFlagsItsAccount("both", "Suw", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-1, 2, 51, false",
+        "1, 2, 51, false",
+        "101, 1, 51, false",
+        "50.5, 1, 51, false",
+        "1, 2, 53, true",
+        "1, 2, 51.1, true",
+        "50.5, 1, 53, true"
+    })
+    void legsMustAddUpToTheirSummarysPriceOrAverageIt(String net, int side, String price, boolean isFlagged) {
+        declare("summaries");
+        bookOne(fieldsOf('S')
+                .replace("31=0", "31=" + net)
+                .replace("624=2", "624=" + side)
+                .replace("637=51", "637=" + price));
+        assertThat(shard.figures(ACCOUNT)).containsEntry("ELM", 10L);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(isFlagged);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            600=RBH7|624=1|623=1|637=2.5|600=CLH7|624=2|623=1|637=70,                    35,  SAVED
+            600=RBH7|624=1|623=1|637=2.5001|600=CLH7|624=2|623=1|637=70,                 35,  SAVED
+            600=RBH7|624=1|623=1|637=2.5|600=CLH7|624=2|623=1|637=70,                    36,  REJECTED
+            600=ELM|624=1|623=100|637=50|600=ELM   270319C00050000|624=2|623=1|637=2,    48,  SAVED
+            600=ELM|624=1|623=45|637=50|600=ELM   270319C00050000|624=2|623=1|637=2,     2,   SAVED
+            600=ELM|624=1|623=100|637=50|600=ELM   270319C00050000|624=2|623=1|637=2,    47,  REJECTED
+            """)
+    void thePriceMayWeighLegsByTheirMultipliersOrLeaveAHedgeOut(String legs, String net, Result result) {
+        shard.save(Instrument.future("RBH7", 2 * Decimals.ONE, 42_000, Decimals.ONE));
+        shard.save(Instrument.future("CLH7", 70 * Decimals.ONE, 1000, Decimals.ONE));
+        declare("summaries");
+        assertThat(bookOne("17=S|55=PAIR|442=3|31=" + net + "|555=2|" + legs)).isEqualTo(result);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            31=0|118=8|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51,   false
+            31=0|118=3|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51,   true
+            31=-1|118=8|555=2|600=ELM|624=1|623=1|600=OAK|624=2|623=1,                false
+            31=-1|118=998|555=2|600=ELM|624=1|623=1|600=OAK|624=2|623=1,              true
+            31=-1|118=8,                                                              false
+            31=-1|118=3,                                                              true
+            """)
+    void aSummaryWhoseLegsComeApartMustExplainItsNetMoney(String fields, boolean isFlagged) {
+        declare("both");
+        bookOne(fieldsOf('1') + "|442=2");
+        bookOne(fieldsOf('2') + "|442=2");
+        bookOne("17=S|55=PAIR|442=3|15=USD|12=2|" + fields);
+        time.pass(VenueRun.PROMISED);
+        assertThat(shard.figures(ACCOUNT)).containsEntry(LedgerShard.CASH, 8L);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(isFlagged);
+    }
+
+    @Test
+    void aCorrectedSummaryAwaitsACorrectionOfEachLegWhoseQuantityItChanges() {
+        declare("both");
+        book("S12");
+        bookOne(amending("G", "S") + "|32=5|" + SUMMARY);
+        bookOne(amending("G", "1") + "|32=5");
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+        bookOne(amending("G", "2") + "|32=5|55=OAK|54=2|31=51");
+        assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            32=0|555=2|600=ELM|1418=4|637=50|600=OAK|1418=8|637=51,    false
+            32=0|555=2|600=ELM|1418=10|637=50|600=OAK|1418=20|637=52,  false
+            32=0|555=2|600=ELM|1418=10|637=50|600=OAK|1418=20|637=51,  true
+            32=|555=2|600=ELM|1418=4|600=OAK|1418=8,                   false
+            32=10|555=2|600=ELM|1418=10|600=OAK|1418=8,                false
+            32=4|555=2|600=ELM|1418=10|600=OAK|1418=20,                false
+            32=|555=2|600=OAK|1418=20|600=ELM|1418=10,                 true
+            32=20,                                                     false
+            32=10,                                                     true
+            """)
+    void aBustUndoesASpreadOnlyIfEachFigureThatItStatesFits(String fields, boolean fits) {
+        declare("summaries");
+        bookOne(fieldsOf('S').replace("624=2|623=1", "624=2|623=2"));
+        bookOne(amending("H", "S") + "|55=PAIR|442=3|31=0|" + fields);
+        assertThat(shard.figures(ACCOUNT).keySet()).hasSize(fits ? 0 : 3);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
+    }
+
+    @Test
+    void aSpreadsBustMayNameItsCorrection() {
+        declare("summaries");
+        book("S");
+        bookOne(amending("G", "S") + "|32=5|" + SUMMARY);
+        assertThat(bookOne(amending("H", "GS") + "|" + SUMMARY)).isEqualTo(Result.SAVED);
+        assertThat(shard.figures(ACCOUNT)).isEmpty();
+    }
+
+    private String amending(String type, String named) {
+        return "17=%s%s|150=%s|19=%s|60=%s"
+                .formatted(type, named, type, named, ModelTrades.TIME.format(made.plusMillis(named.length())));
     }
 
     @Test
@@ -137,6 +261,13 @@ class DeclaredSpreadsTest {
                 + switch (letter) {
                     case 'S', 'T' -> "|" + SUMMARY;
                     case 'F' -> "|" + SUMMARY.replace("555=2", "555=3") + "|600=ELM|624=1|623=1|637=52";
+                    case 'R' -> "|" + SUMMARY.replace("OAK", "ELM");
+                    case 'Q' -> "|37=Q|" + SUMMARY;
+                    case 'n' -> "|37=";
+                    // The first leg in two parts.
+                    case 'p' -> "|32=4";
+                    case 'q' -> "|32=6";
+                    case 'w' -> "|37=W|55=OAK|31=51";
                     // Legs under the summary's order, then under others, and an outright fill.
                     case '1' -> "";
                     case '2', '4' -> "|55=OAK|54=2|31=51";

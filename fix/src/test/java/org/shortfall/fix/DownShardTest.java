@@ -6,14 +6,13 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -26,6 +25,7 @@ import org.shortfall.protocol.service.Query;
 @Timeout(60)
 class DownShardTest {
     private static final String UP = VenueRun.ACCOUNTS.getFirst();
+    private static final String ALSO_UP = VenueRun.ACCOUNTS.get(1);
     private static final String DOWN = VenueRun.ACCOUNTS.getLast();
 
     private final Timeline time = new Timeline(1);
@@ -58,14 +58,35 @@ class DownShardTest {
         assertThat(cluster.shardOf(DOWN).margin(DOWN).reasons()).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "It may repeat any account's trade, so it needs every shard",
-            withExceptions = CompletionException.class)
-    void norDoesAReportThatMayHaveBeenSentBefore() {
+    @ParameterizedTest
+    @CsvSource({"17=3|97=Y, true, 2", "17=3|97=Y, false, 2", "17=3|150=H|19=4, false, 0"})
+    void aReportThatNeedsEveryShardHoldsUpOnlyItsOwnAccount(String fields, boolean followsABust, long held) {
         start(true);
-        var _ = book(report(DOWN, "17=2|150=H|19=1"));
-        assertThat(book(report(UP, "17=3|97=Y")).join()).containsExactly(Result.SAVED);
+        if (followsABust) {
+            var _ = book(report(DOWN, "17=2|150=H|19=1"));
+        }
+        var first = book(report(UP, fields), report(ALSO_UP, "17=5"));
+        var second = book(report(UP, "17=4"));
+        assertThat(book(report(ALSO_UP, "17=6"), report(ALSO_UP, "17=5|97=Y")).join())
+                .containsExactly(Result.SAVED, Result.DUPLICATE);
+        assertThat(cluster.shardOf(ALSO_UP).figures(ALSO_UP)).containsEntry("ELM", 2L);
+        assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
+
+        isBack.complete(true);
+        assertThat(first.join()).containsOnly(Result.SAVED);
+        assertThat(second.join()).containsOnly(Result.SAVED);
+        assertThat(cluster.shardOf(UP).figures(UP).getOrDefault("ELM", 0L)).isEqualTo(held);
+    }
+
+    @Test
+    void aTradeThatIsSentAgainForAnotherAccountFlagsBothOnceTheShardIsBack() {
+        start(true);
+        book(report(DOWN, "17=1")).join();
+        var again = book(report(UP, "17=1|97=Y"));
+        isBack.complete(true);
+        again.join();
+        assertThat(List.of(UP, DOWN))
+                .allMatch(account -> cluster.shardOf(account).margin(account).incomplete());
     }
 
     private void start(boolean failsAtOnce) {

@@ -193,11 +193,12 @@ final class ModelSpreads implements VenueTrades {
     }
 
     private String summary(Fill fill, String event) {
-        StringBuilder text = new StringBuilder("%s|37=%s|55=PAIR|442=3|54=1|32=%d|31=1|%s555=2|"
+        StringBuilder text = new StringBuilder("%s|37=%s|55=PAIR|442=3|54=1|32=%d|31=%d|%s555=2|"
                 .formatted(
                         heading(fill, event),
                         fill.order.name,
                         fill.size,
+                        fill.prices[0] + (fill.sells(1) ? -fill.prices[1] : fill.prices[1]),
                         commission(chargesSummary ? 2 * fill.commission() : 0)));
         for (int leg = 0; leg < 2; leg++) {
             text.append("600=%s|624=%d|623=1|".formatted(INSTRUMENTS.get(leg), fill.sells(leg) ? 2 : 1))

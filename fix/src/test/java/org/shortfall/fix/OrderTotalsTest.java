@@ -69,7 +69,7 @@ class OrderTotalsTest extends BookerFixture {
     void aTotalDoesNotRepeatTheChargesOfItsOrdersSummaries() {
         declare("summaries");
         String legs = "555=2|600=ACME|624=1|623=1|637=50|600=BETA|624=2|623=1|637=20";
-        book(report("17=S|55=PAIR|442=3|12=8|" + legs), total("17=T|150=B|55=PAIR|442=3|12=8|" + legs));
+        book(report("17=S|55=PAIR|442=3|31=30|12=8|" + legs), total("17=T|150=B|55=PAIR|442=3|12=8|" + legs));
         assertHolds("ACME 10", "BETA -10");
         assertEquity("-8");
     }

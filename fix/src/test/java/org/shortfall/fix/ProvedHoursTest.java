@@ -146,6 +146,32 @@ class ProvedHoursTest {
         assertQuietAndExact();
     }
 
+    @ParameterizedTest
+    @CsvSource({"none, 0", "none, 300", "none, 10000", "always, 0", "always, 300", "always, 10000"})
+    void soAreTwoConnectionsOfOneSessionAtOnce(String hours, int apartMs) {
+        ModelVenue near = declare(SESSION, true, hours);
+        ModelVenue far = new ModelVenue(time, near.session, true);
+        cluster.logOn(near, "a1");
+        time.pass(Duration.ofMillis(apartMs));
+        logOn(far, "c1");
+        trade(near, far);
+        near.logOut();
+        time.pass(A_WHILE);
+        assertQuietAndExact();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A shard dates a Logon by when it hears of it", withExceptions = AssertionError.class)
+    void soIsATimelyFirstLogonThatAStalledShardHearsOfLate() {
+        ModelVenue venue = declare(SESSION, true, ALWAYS);
+        time.pass(Duration.ofMillis(300));
+        cluster.shards.getLast().goDown();
+        logOn(venue, "a1");
+        cluster.shards.getLast().comeBack();
+        time.pass(A_WHILE);
+        assertQuietAndExact();
+    }
+
     @Test
     void anAbsenceEndsByItselfIfTheSequenceGoesOn() {
         ModelVenue venue = queueAReportAfterALogout(true, ALWAYS);
@@ -315,6 +341,22 @@ class ProvedHoursTest {
         assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(isQuiet);
         cluster.dismiss("reset-V");
         assertQuietAndExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSessionWithNoHoursThatWasAwayDuringTheUpgradeMustGoOnWithItsSequence(boolean resets) {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V6);
+        ModelVenue venue = queueAReportAfterALogout(true, NONE);
+        cluster.shards.forEach(LedgerShard::upgrade);
+        time.pass(A_WHILE);
+        assertThat(cluster.otherFlags(trades)).isEmpty();
+        if (resets) {
+            venue.renumber();
+        }
+        logOn(venue, "b1");
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(!resets);
     }
 
     @ParameterizedTest

@@ -27,6 +27,8 @@ import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** Times are seconds from midnight on Thursday, 1 January 1970. Each step also passes through a snapshot. */
 class DeclaredSessionsTest {
@@ -92,6 +94,30 @@ class DeclaredSessionsTest {
     }
 
     @Test
+    void aReplicaThatWasRestoredAfterALossUnderVersion6EqualsTheOthersUnderVersion7() {
+        assertThat(upgradedAfterALoss(true)).containsExactlyElementsOf(upgradedAfterALoss(false));
+    }
+
+    private static List<byte[]> upgradedAfterALoss(boolean restarts) {
+        Desk replica = new Desk(Version.V6, account("A"));
+        replica.send(new SessionDeclarations(List.of(session("V", "main", "none"))));
+        for (int id = 1; id <= 2; id++) {
+            for (int serial = 1; serial <= 2; serial++) {
+                SessionProgress.Timing timing = serial == 1 ? null : new SessionProgress.Timing(1, 0, 0, 0L);
+                replica.send(new SessionProgress(
+                        "drop", "V", "a1", id, serial, State.LOGGED_ON, SessionBookmark.START, List.of(), timing, 1));
+                replica.clock(100L * id + serial);
+            }
+        }
+        assertThat(replica.rig.margin("A").reasons()).extracting(Reason::input).contains("gap reset-V");
+        if (restarts) {
+            replica.restart();
+        }
+        replica.rig.apply(new Activation(Version.V7));
+        return replica.rig.snapshot().chunks;
+    }
+
+    @Test
     void aFirstLogonCannotShowWhatBecameOfTheHoursThatWereMissed() {
         declare(session("V", "main", HOURS));
         gapsAt(OPEN + 5);
@@ -105,7 +131,16 @@ class DeclaredSessionsTest {
         Execution summary = OrderSummary.ofSpread(
                 new ExecutionId("drop", LocalDate.EPOCH, "S", "A", Side.BUY), TimeUnit.SECONDS.toNanos(nowS));
         desk.send(summary);
-        desk.send(new ReportDetails(summary.id(), true, List.of(), false, null, "O", true, null, 2));
+        desk.send(new ReportDetails(
+                summary.id(),
+                true,
+                List.of(),
+                false,
+                null,
+                "O",
+                true,
+                null,
+                List.of(ReportDetails.DueLeg.UNKNOWN, ReportDetails.DueLeg.UNKNOWN)));
         assertThat(gapsAt(nowS + 3)).isEmpty();
         assertThat(gapsAt(nowS + 2)).containsExactly("the spreads of order O of source drop (1970-01-01)");
     }

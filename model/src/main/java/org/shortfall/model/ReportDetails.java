@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param busted what a bust says of its trade
  * @param order the one that it names; null if it names none and is no part of a spread
  * @param isOfSummary its charges are those of all the legs of a spread, and lie on this one
- * @param subject the instrument and side of an order's total, as some venues number their orders by instrument
- * @param legs how many fills of this account a summary stands for, if each is reported by itself; otherwise zero
+ * @param subject the instrument and side of an order's total, as some venues number their orders by instrument; or the
+ *     figures of a capture, which may repeat its trade as a correction has left it
+ * @param legs the fills of this account that a summary stands for, if each is reported by itself
  */
 public record ReportDetails(
         ExecutionId id,
@@ -26,17 +27,29 @@ public record ReportDetails(
         @Added(since = Version.V7, dispensable = true) @Nullable
         ReportedFigures subject,
 
-        @Added(since = Version.V7, dispensable = true) int legs)
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        List<DueLeg> legs)
         implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
     /** Whatever is not stated is empty or zero. */
     public record Busted(String instrument, Quantity size, long price) {}
 
+    /** Whatever the summary does not show is empty or zero. */
+    public record DueLeg(String instrument, Quantity size) {
+        public static final DueLeg UNKNOWN = new DueLeg("", Quantity.ZERO);
+
+        public DueLeg {
+            Limits.whole("the length of a leg's instrument", instrument.length(), 0, Limits.MAX_NAME_LENGTH);
+            size = size.abs();
+        }
+    }
+
     public ReportDetails {
         Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
         charges = List.copyOf(charges);
-        Limits.whole("the number of legs", legs, 0, ExecutionId.MOST_LEGS);
+        Limits.whole("the number of legs", legs == null ? 0 : legs.size(), 0, ExecutionId.MOST_LEGS);
+        legs = legs == null ? null : List.copyOf(legs);
         Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
     }
 
@@ -48,7 +61,7 @@ public record ReportDetails(
             @Nullable Busted busted,
             @Nullable String order,
             boolean isOfSummary) {
-        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null, 0);
+        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null, null);
     }
 
     /** For a report that names no order. */

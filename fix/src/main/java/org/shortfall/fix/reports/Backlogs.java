@@ -13,11 +13,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The messages that wait for a shard which has not answered a look-up. What a report means depends on the earlier ones of its
- * account, so all of that shard's wait in order, while other shards' pass. Safe on any thread.
+ * account, so all of that account's wait in order: see {@link Detours}. Safe on any thread.
  */
 final class Backlogs implements AutoCloseable {
     private static final int MOST_IN_BATCH = 8192;
@@ -25,7 +26,7 @@ final class Backlogs implements AutoCloseable {
 
     private record Waiting(String message, CompletableFuture<Booker.Settled> settled) {}
 
-    private record Backlog(Queue<Waiting> messages, AtomicBoolean isAnswering, Thread thread) {}
+    private record Backlog(Queue<Waiting> messages, Set<String> accounts, AtomicBoolean isAnswering, Thread thread) {}
 
     private final Map<Integer, Backlog> byShard = new ConcurrentHashMap<>();
     private final IntConsumer ask;
@@ -41,8 +42,8 @@ final class Backlogs implements AutoCloseable {
         this.book = book;
     }
 
-    /** Those that have a backlog. It waits a moment for one that is being booked, which a busy session would otherwise never end. */
-    Set<Integer> shards() {
+    /** The accounts that have joined each backlog. It waits a moment for one that is being booked, which a busy session would otherwise never end. */
+    Map<Integer, Set<String>> accountsByShard() {
         try {
             for (Backlog backlog : byShard.values()) {
                 if (backlog.isAnswering.get()) {
@@ -52,19 +53,26 @@ final class Backlogs implements AutoCloseable {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        return Set.copyOf(byShard.keySet());
+        return byShard.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().accounts));
     }
 
-    synchronized CompletableFuture<Booker.Settled> add(int shard, String message) {
+    synchronized CompletableFuture<Booker.Settled> add(int shard, String message, Set<String> accounts) {
         Waiting waiting = new Waiting(message, new CompletableFuture<>());
-        byShard.computeIfAbsent(shard, this::open).messages.add(waiting);
+        Backlog backlog = byShard.computeIfAbsent(shard, this::open);
+        backlog.messages.add(waiting);
+        backlog.accounts.addAll(accounts);
         return waiting.settled;
     }
 
     private Backlog open(int shard) {
         Queue<Waiting> messages = new ArrayDeque<>();
         AtomicBoolean isAnswering = new AtomicBoolean();
-        return new Backlog(messages, isAnswering, Thread.startVirtualThread(() -> drain(shard, messages, isAnswering)));
+        return new Backlog(
+                messages,
+                ConcurrentHashMap.newKeySet(),
+                isAnswering,
+                Thread.startVirtualThread(() -> drain(shard, messages, isAnswering)));
     }
 
     /** If the session stops, its bookmark is before these messages. */

@@ -3,10 +3,12 @@ package org.shortfall.fix.reports;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
@@ -20,14 +22,21 @@ import org.shortfall.model.naming.Roots;
 
 /** What a bust of a spread's summary states of each leg. The shard compares that with the leg, as it does for any bust. */
 final class BustedLegs {
-    /** A defined instrument that a leg names. It may be only the root of that leg's contract. */
-    record Named(String name, Directory directory) {
+    /**
+     * What one leg of a bust states. Its figures are zero unless it states them.
+     *
+     * @param name it may be only the root of that leg's contract, and need not be defined. Empty if it has no symbol
+     */
+    record Named(String name, Quantity size, long price, Directory directory) {
         boolean fits(Execution leg) {
             String traded = leg.instrument();
-            return directory.symbolOf(name).equals(directory.symbolOf(traded))
-                    || Roots.isRootOf(name, true, traded, directory.find(traded));
+            return name.isEmpty()
+                    || directory.symbolOf(name).equals(directory.symbolOf(traded))
+                    || Roots.isRootOf(name, directory.find(name) != null, traded, directory.find(traded));
         }
     }
+
+    private static final Busted NOTHING = new Busted("", Quantity.ZERO, 0);
 
     private BustedLegs() {}
 
@@ -46,12 +55,7 @@ final class BustedLegs {
                 ? scaled(booked, bust.lots())
                 : List.of();
         if (bust.legs().isEmpty()) {
-            for (Named leg : bust.named()) {
-                if (standing.stream().noneMatch(leg::fits)) {
-                    throw new InvalidInputException("the bust names " + leg.name + ", and its spread has no such leg");
-                }
-            }
-            return byLots;
+            return ofNamed(bust.named(), standing, byLots);
         }
         List<Busted> stated = bust.legs().stream().map(BustedLegs::figures).toList();
         if (stated.size() != booked.size()) {
@@ -68,15 +72,33 @@ final class BustedLegs {
         return stated.containsAll(booked) ? List.of() : stated;
     }
 
+    /** For a bust whose legs can't be read as fills. They may then be in any order. */
+    private static List<Busted> ofNamed(List<Named> named, List<Execution> standing, List<Busted> byLots) {
+        List<Busted> stated =
+                new ArrayList<>(byLots.isEmpty() ? Collections.nCopies(standing.size(), NOTHING) : byLots);
+        BitSet taken = new BitSet();
+        for (Named leg : named) {
+            int place = IntStream.range(0, standing.size())
+                    .filter(i -> !taken.get(i) && leg.fits(standing.get(i)))
+                    .findFirst()
+                    .orElseThrow(() -> new InvalidInputException(
+                            "the bust names " + leg.name + ", and its spread has no such leg"));
+            taken.set(place);
+            Quantity size = leg.size.signum() == 0 ? stated.get(place).size() : leg.size;
+            if (!byLots.isEmpty() && !size.equals(byLots.get(place).size())) {
+                throw new InvalidInputException(
+                        "the bust's quantity of " + leg.name + " does not fit its " + Field.LAST_QTY);
+            }
+            stated.set(place, new Busted("", size, leg.price));
+        }
+        return stated.stream().allMatch(NOTHING::equals) ? List.of() : stated;
+    }
+
     /** A name for the first leg that keeps its summary's quantity. Empty if the legs show that, as ratios in lowest terms do. */
     static List<ExecutionAlias> nameByLots(ExecutionId first, List<Execution> legs, BigDecimal lots) {
         BigDecimal millionths = lots.movePointRight(Quantity.PLACES);
         long divisor = divisorOf(legs.stream().map(Execution::exactSize));
-        if (divisor == 0
-                || LongStream.concat(
-                                LongStream.of(0, divisor),
-                                legs.stream().mapToLong(leg -> leg.exactSize().millionths()))
-                        .anyMatch(size -> millionths.compareTo(BigDecimal.valueOf(size)) == 0)) {
+        if (divisor == 0 || lots.signum() == 0 || millionths.compareTo(BigDecimal.valueOf(divisor)) == 0) {
             return List.of();
         }
 

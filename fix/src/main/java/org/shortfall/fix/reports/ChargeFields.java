@@ -137,7 +137,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         boolean accrues = heading.parts().stream()
                 .anyMatch(tags -> tags.states(Field.NUM_DAYS_INTEREST) || tags.states(Field.ACCRUED_INTEREST_RATE));
         if (accrues
-                && heading.event() == Event.TRADE
+                && !isOfOrder()
                 && heading.parts().stream().noneMatch(tags -> tags.has(Field.ACCRUED_INTEREST_AMT))
                 && !heading.report().first(Field.TRADED_FLAT_SWITCH).equals("Y")) {
             throw new InvalidInputException("interest has accrued, and " + Field.ACCRUED_INTEREST_AMT + " is missing");
@@ -150,6 +150,18 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                     size().multiply(heading.report().number(Field.LAST_PX)).abs();
             if (!sound.contains(asSent) && !value.isWithin(List.of(sound))) {
                 throw own.invalid(Field.GROSS_TRADE_AMT, "the value of the quantity at the price");
+            }
+        }
+    }
+
+    /** The same for a summary that has no {@link #value}, since its legs are booked from other reports. */
+    void checkNetOfSummary(List<Charge> charges, List<BigDecimal> possibleValues) {
+        if (where(netField()).states(netField()) && !mayStateOrdersNet() && !possibleValues.isEmpty()) {
+            List<Interval> sound = valuesThatExplainNetWith(sum(charges));
+            if (possibleValues.stream()
+                    .flatMap(each -> Stream.of(each, each.negate()))
+                    .noneMatch(each -> sound.stream().anyMatch(range -> range.contains(each)))) {
+                throw unexplainedNet();
             }
         }
     }
@@ -210,8 +222,8 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
     }
 
     /**
-     * The total of charges that the report's net amount implies, if these charges don't explain it. A correction gives it even if they
-     * do, since the sorts of charge that it leaves out still stand.
+     * The total of charges that the report's net amount implies, if these charges don't explain it. A correction or a charged capture
+     * gives it even if they do, since the sorts of charge that it leaves out still stand.
      */
     private Optional<Charge> otherTotal(List<Charge> charges) {
         if (!isNetComparable(charges)) {
@@ -232,9 +244,11 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                     nets.getFirst().compareTo(cost.abs().movePointRight(1)) > 0 ? nets.getLast() : nets.getFirst();
             return Optional.of(total(added((cost.signum() < 0 ? net.negate() : net).subtract(cost))));
         }
-        boolean isWhole = heading.event() == Event.CORRECTION
-                && !charges.isEmpty()
-                && netField().equals(Field.NET_MONEY);
+        boolean includesCharges = netField().equals(Field.NET_MONEY)
+                || (cost != null
+                        && valuesThatExplainNet(BigDecimal.ZERO).stream().noneMatch(each -> each.contains(cost)));
+        boolean isWhole = includesCharges
+                && (heading.event() == Event.CORRECTION || (heading.event() == Event.TRADE && !charges.isEmpty()));
         return isWhole ? Optional.of(total(charged)) : Optional.empty();
     }
 
@@ -246,12 +260,16 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         return charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
+    /** Senders differ over whether SettlCurrAmt is the whole order's. */
+    private boolean mayStateOrdersNet() {
+        return netField().equals(Field.SETTL_CURR_AMT) && !isOnlyFill();
+    }
+
     private boolean isNetComparable(List<Charge> charges) {
         if (!where(netField()).states(netField())
                 || !value.mayBePaid()
                 || (isOfOrder() && (price == 0 || !heading.report().states(Field.CUM_QTY)))
-                // Senders differ over whether this one is the whole order's.
-                || (netField().equals(Field.SETTL_CURR_AMT) && !isOnlyFill())) {
+                || mayStateOrdersNet()) {
             return false;
         }
         List<String> ofTrade = Stream.of(heading.currency(), heading.settlementCurrency())
@@ -273,19 +291,26 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
 
     private void requireNetExplained(List<Interval> sound) {
         if (!isOnlyCharges(sound) && !value.isWithin(sound)) {
-            throw where(netField()).invalid(netField(), "the price with the charges that are stated");
+            throw unexplainedNet();
         }
+    }
+
+    private InvalidInputException unexplainedNet() {
+        return where(netField()).invalid(netField(), "the price with the charges that are stated");
     }
 
     private boolean isOnlyCharges(List<Interval> sound) {
         return sound.stream().anyMatch(each -> each.contains(BigDecimal.ZERO)) && value.isLeftUnpaid();
     }
 
-    /** The net amount has no sign that can be trusted. Senders differ over whether SettlCurrAmt includes the charges. */
     private List<Interval> valuesThatExplainNet(BigDecimal charged) {
-        List<BigDecimal> included = netField().equals(Field.SETTL_CURR_AMT)
-                ? List.of(added(charged), BigDecimal.ZERO)
-                : List.of(added(charged));
+        return valuesThatExplainNetWith(added(charged));
+    }
+
+    /** The net amount has no sign that can be trusted. Senders differ over whether SettlCurrAmt includes the charges. */
+    private List<Interval> valuesThatExplainNetWith(BigDecimal added) {
+        List<BigDecimal> included =
+                netField().equals(Field.SETTL_CURR_AMT) ? List.of(added, BigDecimal.ZERO) : List.of(added);
         // An order's average price may be rounded to four decimals.
         BigDecimal fraction = isOfOrder()
                 ? BigDecimal.ONE

@@ -3,8 +3,10 @@ package org.shortfall.fix.reports;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Charge;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.ReportDetails;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.UnbookedReport;
 
 /**
@@ -52,7 +54,12 @@ record Extras(
      * @param needsOrder the shard must know its order, even if it has no charges
      */
     List<ReportDetails> details(ExecutionId id, Notice notice, boolean needsOrder) {
-        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder) {
+        List<ReportDetails.DueLeg> legsApart = switch (notice) {
+            case Notice.Spread spread -> spread.legsApart();
+            case Notice.SpreadAmended amended -> amended.legsApart();
+            default -> List.of();
+        };
+        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder && legsApart.isEmpty()) {
             return List.of();
         }
         // An amendment is of its trade's order, whichever it names.
@@ -72,7 +79,16 @@ record Extras(
                 busted,
                 order,
                 isOfSummary,
-                notice instanceof Notice.OrderTotal total ? total.subject() : null,
-                notice instanceof Notice.Spread spread ? spread.legsApart() : 0));
+                subjectOf(notice),
+                legsApart.isEmpty() ? null : legsApart));
+    }
+
+    private static @Nullable ReportedFigures subjectOf(Notice notice) {
+        return switch (notice) {
+            case Notice.OrderTotal total -> total.subject();
+            case Notice.Traded(Execution fill, var _, var _, Notice.Capture capture)
+            when capture != null && !capture.reportId().isEmpty() -> ReportedFigures.of(fill.instrument(), fill);
+            default -> null;
+        };
     }
 }

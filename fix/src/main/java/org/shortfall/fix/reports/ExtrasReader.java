@@ -58,6 +58,9 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         try {
             if (amounts != null && flaw.isEmpty()) {
                 amounts.checkImpliedAmounts(charges);
+                if (legsComeApart && isOfSpread(notice) && ChargeFields.statesItsValue(heading)) {
+                    amounts.checkNetOfSummary(charges, new Legs(heading, securities).possibleValues());
+                }
             }
             checkUnbookedFields(notice, meant);
         } catch (InvalidInputException e) {
@@ -94,9 +97,11 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
     }
 
     private boolean needsItsOwnCurrency(Notice notice) {
-        return notice instanceof Notice.OrderTotal
-                || ((notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended)
-                        && (legsComeApart || hasSeveralCurrencies()));
+        return notice instanceof Notice.OrderTotal || (isOfSpread(notice) && (legsComeApart || hasSeveralCurrencies()));
+    }
+
+    private static boolean isOfSpread(Notice notice) {
+        return notice instanceof Notice.Spread || notice instanceof Notice.SpreadAmended;
     }
 
     /** A summary's charges go with its first leg, whose currency is theirs only if the whole spread has no other. */
@@ -173,6 +178,7 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         List<Execution> legs = bookedLegs(notice);
         if (!legs.isEmpty()) {
             new Legs(heading, securities).checkUnbookedFields(legs);
+            new Legs(heading, securities).checkNetPrice(legs);
         } else if (meant.isEmpty()) {
             UnbookedFields.checkSettlement(heading, heading.currency());
         } else {

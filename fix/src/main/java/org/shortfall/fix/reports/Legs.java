@@ -1,18 +1,28 @@
 package org.shortfall.fix.reports;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportDetails.DueLeg;
 import org.shortfall.model.Side;
+import org.shortfall.model.naming.Conditions;
 
 /** Reads the legs in a summary's NoLegs group as fills. */
 record Legs(Heading heading, Securities securities) {
+    /** What FIX prescribes for a product that has no symbol. */
+    private static final String NO_SYMBOL = "[N/A]";
+
     /** Empty if the summary only describes the spread, and gives no leg a price. */
     List<Execution> read() {
         Tags report = heading.report();
@@ -49,11 +59,7 @@ record Legs(Heading heading, Securities securities) {
                     heading.book(),
                     name,
                     Quantity.of("a leg's quantity", size(leg)),
-                    securities.price(
-                            leg,
-                            InstrumentFields.LEG,
-                            name,
-                            leg.find(Field.LEG_CURRENCY).orElseGet(heading::currency)),
+                    priceOf(leg, name),
                     heading.tradeTimeNs()));
         }
         long places = fills.stream().map(Execution::instrument).distinct().count();
@@ -66,12 +72,80 @@ record Legs(Heading heading, Securities securities) {
     }
 
     List<String> readableNames() {
+        return stated().stream().flatMap(leg -> nameOf(leg).stream()).toList();
+    }
+
+    /** For a bust, whose legs need no figures. A leg whose terms name no contract still has its LegSymbol. */
+    List<BustedLegs.Named> asBusted() {
+        return stated().stream().map(this::asBusted).toList();
+    }
+
+    private BustedLegs.Named asBusted(Tags leg) {
+        String given = nameOf(leg).orElseGet(() -> leg.first(Field.LEG_SYMBOL));
+        String name = given.equals(NO_SYMBOL) ? "" : given;
+        BigDecimal size =
+                leg.states(Field.LEG_LAST_QTY) ? leg.number(Field.LEG_LAST_QTY).abs() : BigDecimal.ZERO;
+        long price = leg.states(Field.LEG_LAST_PX) ? priceOf(leg, name) : 0;
+        return new BustedLegs.Named(name, Quantity.of("a leg's quantity", size), price, securities.directory());
+    }
+
+    private long priceOf(Tags leg, String name) {
+        return securities.price(
+                leg, InstrumentFields.LEG, name, leg.find(Field.LEG_CURRENCY).orElseGet(heading::currency));
+    }
+
+    private List<Tags> stated() {
         Tags report = heading.report();
+        return report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.of();
+    }
+
+    private Optional<String> nameOf(Tags leg) {
         LocalDate date = heading.id(Side.BUY).tradeDate();
-        return (report.has(Field.LEG_SYMBOL) ? report.from(Field.LEG_SYMBOL) : List.<Tags>of())
-                .stream()
-                        .flatMap(leg -> Stream.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date))))
-                        .toList();
+        return Optional.ofNullable(Heading.ifReadable(() -> securities.nameOfLeg(leg, date)));
+    }
+
+    /** Follows {@link #read}. See {@link NetPrice}. */
+    void checkNetPrice(List<Execution> fills) {
+        Tags report = heading.report();
+        if (!report.states(Field.LAST_PX) || !report.states(Field.LAST_QTY)) {
+            return;
+        }
+        List<Tags> legs = report.group(Field.NO_LEGS, Field.LEG_SYMBOL);
+        List<NetPrice.Leg> priced = new ArrayList<>();
+        for (Execution fill : fills) {
+            BigDecimal asSent = legs.get(priced.size()).number(Field.LEG_LAST_PX);
+            priced.add(new NetPrice.Leg(fill, asSent, securities.definition(fill.instrument())));
+        }
+        if (!new NetPrice(report.number(Field.LAST_PX), report.number(Field.LAST_QTY)).followsFrom(priced)) {
+            throw report.invalid(Field.LAST_PX, "the sum or the average of its legs' prices");
+        }
+    }
+
+    /** What a summary may be worth, with either sign, if its legs are booked from other reports. Empty if they are not paid for. */
+    List<BigDecimal> possibleValues() {
+        List<Instrument> defined = readableNames().stream()
+                .flatMap(name -> Stream.ofNullable(securities.definition(name)))
+                .toList();
+        if (defined.stream().anyMatch(leg -> !Conditions.isPaidInFull(leg.kind()))) {
+            return List.of();
+        }
+        List<BigDecimal> values = new ArrayList<>();
+        List<Execution> fills = requireNonNullElse(Heading.ifReadable(this::read), List.of());
+        if (!fills.isEmpty()) {
+            values.add(fills.stream()
+                    .map(fill -> NetPrice.valueOf(fill, securities.definition(fill.instrument())))
+                    .reduce(BigDecimal.ZERO, BigDecimal::add));
+        }
+        BigDecimal points = requireNonNullElse(Heading.ifReadable(this::netCost), BigDecimal.ZERO);
+        if (fills.isEmpty() || points.signum() != 0) {
+            // The legs may name nothing, or only their options' underlying.
+            if (defined.stream().distinct().count() < 2) {
+                values.addAll(List.of(points, points.multiply(NetPrice.SHARES_IN_OPTION)));
+            }
+            defined.forEach(
+                    leg -> values.add(points.multiply(leg.exactMultiplier().toBigDecimal())));
+        }
+        return values;
     }
 
     /** Follows {@link #read}. See {@link UnbookedFields}. */
@@ -82,11 +156,32 @@ record Legs(Heading heading, Securities securities) {
         }
     }
 
-    /** At least so many legs are the summary's own account's. It never refuses. */
-    int countInOwnAccount() {
-        int stated = FieldTable.count(heading.report().first(Field.NO_LEGS));
-        boolean areAllOwn = List.of().equals(Heading.ifReadable(this::otherAccounts));
-        return areAllOwn ? Math.min(stated > 0 ? stated : 2, ExecutionId.MOST_LEGS) : 0;
+    /** The fills that are due in the summary's own account, if each leg is reported by itself. It never refuses. */
+    List<DueLeg> dueInOwnAccount() {
+        if (!List.of().equals(Heading.ifReadable(this::otherAccounts))) {
+            return List.of();
+        }
+        int given = FieldTable.count(heading.report().first(Field.NO_LEGS));
+        int count = Math.min(given > 0 ? given : 2, ExecutionId.MOST_LEGS);
+        List<Tags> legs = stated();
+        if (legs.size() != count) {
+            return Collections.nCopies(count, DueLeg.UNKNOWN);
+        }
+        List<String> names = legs.stream().map(leg -> nameOf(leg).orElse("")).toList();
+        List<DueLeg> due = new ArrayList<>();
+        for (Tags leg : legs) {
+            String name = names.get(due.size());
+            // A name that is not defined, or that legs share, may be only a product's code or an underlying.
+            boolean isItsOwn = Collections.frequency(names, name) == 1 && securities.definition(name) != null;
+            Quantity size = Heading.ifReadable(
+                    () -> Quantity.of("a leg's quantity", leastSize(leg).abs()));
+            due.add(new DueLeg(isItsOwn ? name : "", requireNonNullElse(size, Quantity.ZERO)));
+        }
+        return due;
+    }
+
+    private BigDecimal leastSize(Tags leg) {
+        return contradictsItsRatio(leg) ? statedSize(leg).min(sizeByRatio(leg)) : statedSize(leg);
     }
 
     /** The accounts that the legs name for themselves, other than the summary's. */

@@ -3,6 +3,8 @@ package org.shortfall.fix.reports;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ExecutionId;
@@ -49,19 +51,19 @@ record Meaning(
         return notices.isEmpty() && refusal.isEmpty();
     }
 
-    /** Those whose earlier reports it depends on. Empty if that may be any account's. */
-    Stream<String> accounts() {
-        if (!refs.isEmpty() || extras.stream().anyMatch(Extras::isPossResend)) {
-            return Stream.empty();
-        }
-        return Stream.concat(
-                doubts.stream().map(UnbookedReport::account), notices.stream().map(notice -> switch (notice) {
-                    case Notice.Traded it -> it.execution().account();
-                    case Notice.Spread it -> it.id().account();
-                    case Notice.OrderTotal it -> it.summary().account();
-                    case Notice.Amended it -> it.target().id().account();
-                    case Notice.SpreadAmended it -> it.target().id().account();
-                }));
+    /** Those whose earlier reports it depends on. The empty name stands for none, as it does in a doubt. */
+    Set<String> accounts() {
+        Set<String> named = Stream.concat(
+                        doubts.stream().map(UnbookedReport::account),
+                        notices.stream().map(notice -> switch (notice) {
+                            case Notice.Traded it -> it.execution().account();
+                            case Notice.Spread it -> it.id().account();
+                            case Notice.OrderTotal it -> it.summary().account();
+                            case Notice.Amended it -> it.target().id().account();
+                            case Notice.SpreadAmended it -> it.target().id().account();
+                        }))
+                .collect(Collectors.toSet());
+        return named.isEmpty() ? Set.of("") : named;
     }
 
     /** What to journal for a doubt that it leaves. */

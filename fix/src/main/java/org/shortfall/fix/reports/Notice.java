@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.ReportedFigures;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
@@ -42,7 +43,7 @@ sealed interface Notice {
      *
      * @param legs its {@link OrderSummary} if its legs are reported by themselves. Otherwise empty unless it gives every leg's figures
      * @param lots its own quantity, or zero if that is not known
-     * @param legsApart how many fills are due in its account, if its legs are reported by themselves
+     * @param legsApart the fills that are due in its account, if its legs are reported by themselves
      * @param flaw why the figures that it gives can't be booked; otherwise empty
      * @param legAccounts the other accounts that its legs name
      */
@@ -52,7 +53,7 @@ sealed interface Notice {
             long timeNs,
             List<Execution> legs,
             BigDecimal lots,
-            int legsApart,
+            List<ReportDetails.DueLeg> legsApart,
             String flaw,
             List<String> legAccounts,
             @Nullable Capture capture)
@@ -91,10 +92,16 @@ sealed interface Notice {
      * The same for all the legs of a summary.
      *
      * @param lots the summary's own quantity, or zero if it states none
-     * @param named the defined instruments that its legs name, with or without figures
+     * @param named what a bust's legs state, even if they can't be read as fills
+     * @param legsApart as for a {@link Spread}
      */
     record SpreadAmended(
-            Target target, boolean isBust, List<Execution> legs, BigDecimal lots, List<BustedLegs.Named> named)
+            Target target,
+            boolean isBust,
+            List<Execution> legs,
+            BigDecimal lots,
+            List<BustedLegs.Named> named,
+            List<ReportDetails.DueLeg> legsApart)
             implements Notice {}
 
     /** What a correction gives its trade. The instrument is empty if it stays. */

@@ -1,9 +1,9 @@
 package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.ToIntFunction;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.client.TradeColumns;
@@ -65,23 +65,19 @@ final class ReadBatch {
                 .toList();
     }
 
-    /** By message, the shard that it concerns, or zero if it reports no trade. Empty if one may concern several. */
-    Optional<int[]> shards(ToIntFunction<String> shardOf) {
-        int[] shards = new int[messages.size()];
+    /** By message, the accounts that it concerns. One that reports no trade has none. */
+    List<Set<String>> accounts() {
+        List<Set<String>> accounts = new ArrayList<>(Collections.nCopies(messages.size(), Set.of()));
         for (Part part : parts) {
             for (int row = 0; row < part.indexes().size(); row++) {
-                Stream<String> accounts = switch (part) {
-                    case Fills fills -> Stream.of(((Input.ForAccount) fills.rows.get(row)).account());
+                Set<String> own = switch (part) {
+                    case Fills fills -> Set.of(((Input.ForAccount) fills.rows.get(row)).account());
                     case Others others -> others.meanings.get(row).accounts();
                 };
-                int[] own = accounts.mapToInt(shardOf).distinct().toArray();
-                if (own.length != 1) {
-                    return Optional.empty();
-                }
-                shards[part.indexes().getInt(row)] = own[0];
+                accounts.set(part.indexes().getInt(row), own);
             }
         }
-        return Optional.of(shards);
+        return accounts;
     }
 
     boolean hasOthers() {

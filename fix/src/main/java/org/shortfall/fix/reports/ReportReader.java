@@ -300,7 +300,8 @@ final class ReportReader {
                     isBust,
                     requireNonNullElse(stated, List.of()),
                     lots,
-                    namedLegs(heading, securities.directory()));
+                    isBust ? legs.asBusted() : List.of(),
+                    legsComeApart && !isBust ? legs.dueInOwnAccount() : List.of());
         }
         ExecutionId id = heading.id(Side.BUY);
         long timeNs = heading.tradeTimeNs();
@@ -313,7 +314,7 @@ final class ReportReader {
                     timeNs,
                     legsComeApart ? itself : legs.read(),
                     requireNonNullElse(Heading.ifReadable(() -> lotsOf(heading.report())), BigDecimal.ZERO),
-                    legsComeApart ? legs.countInOwnAccount() : 0,
+                    legsComeApart ? legs.dueInOwnAccount() : List.of(),
                     "",
                     List.of(),
                     heading.capture());
@@ -327,7 +328,7 @@ final class ReportReader {
                     timeNs,
                     List.of(),
                     BigDecimal.ZERO,
-                    0,
+                    List.of(),
                     String.valueOf(e.getMessage()),
                     legs.otherAccounts(),
                     null);
@@ -336,14 +337,6 @@ final class ReportReader {
 
     private static BigDecimal lotsOf(Tags summary) {
         return summary.states(Field.LAST_QTY) ? summary.number(Field.LAST_QTY).abs() : BigDecimal.ZERO;
-    }
-
-    private List<BustedLegs.Named> namedLegs(Heading heading, Directory names) {
-        return new Legs(heading, new Securities(session, names, contracts))
-                .readableNames().stream()
-                        .filter(name -> names.find(name) != null)
-                        .map(name -> new BustedLegs.Named(name, names))
-                        .toList();
     }
 
     private static boolean isSummary(Heading heading) {

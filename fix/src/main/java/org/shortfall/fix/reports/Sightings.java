@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Amendment;
@@ -46,17 +47,54 @@ final class Sightings {
         }
     }
 
+    /** What a batch does about shards that may be down. */
+    enum Patience {
+        WAITS,
+        /** It may throw {@link Unanswered}. */
+        GIVES_UP,
+        /** A shard is known to be down, so it throws {@link NeedsEveryShard} rather than ask them all. */
+        AVOIDS_OTHER_SHARDS
+    }
+
+    /** Reports of these accounts must wait until every shard answers, and nothing has been planned. */
+    static final class NeedsEveryShard extends CompletionException {
+        private static final long serialVersionUID = 1;
+
+        final transient Set<String> accounts;
+
+        NeedsEveryShard(Set<String> accounts) {
+            super("a report needs every shard");
+            this.accounts = Set.copyOf(accounts);
+        }
+    }
+
     private final ShortfallClient client;
     private final Unsaved unsaved;
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
+    private Patience patience = Patience.WAITS;
 
     Sightings(ShortfallClient client, Unsaved unsaved) {
         this.unsaved = unsaved;
         this.client = client;
     }
 
-    void beginBatch() {
+    void beginBatch(Patience patience) {
         known.clear();
+        this.patience = patience;
+    }
+
+    /** Comes before whatever would wait for a shard that is down. */
+    private void requireEveryShard() {
+        if (patience == Patience.AVOIDS_OTHER_SHARDS) {
+            throw new NeedsEveryShard(Set.of());
+        }
+        if (patience == Patience.GIVES_UP) {
+            IntStream.rangeClosed(1, client.cluster().shardCount())
+                    .mapToObj(shard -> ask(shard, List.of(), true))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            patience = Patience.WAITS;
+        }
     }
 
     private Optional<Input> onItsWay(ExecutionId id) {
@@ -98,6 +136,7 @@ final class Sightings {
 
     /** Returns once every shard has it. One from before version 5 refuses it. */
     void announce(StrayAmendment stray) {
+        requireEveryShard();
         try {
             client.submitAll(List.of(stray)).join();
         } catch (CompletionException e) {
@@ -108,6 +147,7 @@ final class Sightings {
     }
 
     List<Sighting> forAnyone(Query.ReportedForAnyone query) {
+        requireEveryShard();
         List<Sighting> found = new ArrayList<>();
         for (ExecutionId id : unsaved.matching(each -> query.execIds().contains(each.execId())
                 && (query.tradeDate() == null || each.tradeDate().equals(query.tradeDate())))) {

@@ -60,9 +60,9 @@ public enum Wording {
             "fewer fills have come than summary %s has legs: load the rest as executions, and dismiss this if it stays"),
     MAY_BE_A_LEG(
             "execution %s may have a leg that is booked both from a summary and by itself: bust one, check the session's spreads, and dismiss this"),
-    INTEREST_OF("the accrued interest of %s"),
-    INTEREST_OF_OTHER_SIZE(
-            "it was not stated again for the corrected quantity, %s: send any difference as cash, and dismiss this"),
+    SORT_OF_CHARGE("the %s of %s"),
+    CHARGE_IS_OUTDATED(
+            "it was not stated again for the corrected trade, %s %s: send any difference as cash, and dismiss this"),
     CHARGED_OTHERWISE("its %s was stated before, and not as %s: send any difference as cash, and dismiss this"),
     CHARGED_IN_OTHER_FORM(
             "its %s, %s, is booked from the spread's other form: send any difference as cash, and dismiss this"),

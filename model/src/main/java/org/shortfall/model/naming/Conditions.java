@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
-import org.shortfall.model.Limits;
 
 /**
  * What a report states of an undefined instrument besides its {@link Claims}, whose words it follows. The definition must pass the
@@ -130,16 +129,13 @@ public final class Conditions {
         return words.contains(SEPARATOR + Term.MULTIPLIER.name().toLowerCase(Locale.ROOT));
     }
 
-    /** The words to journal. If they are too many, they are replaced by some that no definition meets. */
+    /** The words to journal. */
     public String after(String claims) {
         String words = stated.entrySet().stream()
                 .map(each -> SEPARATOR + each.getKey().name().toLowerCase(Locale.ROOT) + " "
                         + String.join("|", each.getValue()))
                 .collect(joining("", claims, ""));
-        words = claims.isEmpty() && !words.isEmpty() ? "any" + words : words;
-        return words.length() <= Limits.MAX_NAME_LENGTH
-                ? words
-                : "more terms than can be kept: compare them, and dismiss this";
+        return claims.isEmpty() && !words.isEmpty() ? "any" + words : words;
     }
 
     public static boolean areIn(String words) {

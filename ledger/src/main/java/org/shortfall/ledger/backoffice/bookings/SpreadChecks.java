@@ -1,5 +1,9 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -28,7 +32,7 @@ public final class SpreadChecks {
         return state.sessions.declared.spreadsOf(source) != null;
     }
 
-    /** Follows an execution's first sight. Only a drop copy's fill that comes by itself has an order. */
+    /** Follows an execution's first sight. A leg that is booked from its summary has no order. */
     void saved(Execution trade, String named) {
         String form = state.sessions.declared.spreadsOf(trade.id().source());
         if (form == null || OrderSummary.isTotal(trade)) {
@@ -39,7 +43,7 @@ public final class SpreadChecks {
             uncounted.put(trade.id(), true);
         } else if (form.equals(Declaration.BOTH)) {
             missing.addFill(trade, order);
-        } else if (!order.isEmpty()) {
+        } else if (!order.isEmpty() || !SummaryLegs.namesALeg(trade.id().execId())) {
             doubled.add(trade, order, false);
         } else if (trade.id().execId().endsWith(ExecutionId.ofLeg("", 1))) {
             uncounted.put(trade.id(), true);
@@ -55,13 +59,19 @@ public final class SpreadChecks {
         }
         uncounted.forget(id);
         if (OrderSummary.is(first)) {
-            missing.addSummary(first, order, details.legs());
+            missing.addSummary(first, order, requireNonNullElse(details.legs(), List.of()));
         } else {
             new SummaryLegs(state.reports)
                     .of(id, SummaryLegs.summaryOf(id.execId()))
                     .toList()
                     .forEach(leg -> doubled.add((Execution) leg.original(), order, true));
         }
+    }
+
+    /** How many corrections in the other form must answer this one. */
+    int answersToCorrection(Execution trade, @Nullable ReportDetails details) {
+        List<ReportDetails.DueLeg> legs = details == null ? null : details.legs();
+        return legs == null ? 1 : Math.max(1, missing.correct(trade, legs));
     }
 
     public void doubtLegsOf(ExecutionId order) {

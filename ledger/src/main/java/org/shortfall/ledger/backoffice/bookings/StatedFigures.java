@@ -61,11 +61,11 @@ final class StatedFigures {
                         && root.booked() != null
                         && amendment instanceof ExecutionBust bust
                         && state.versions.has(RuleChange.SPREADS_ARE_BUSTED_WHOLE)
-                        && contradictsAnotherLeg(bust));
+                        && contradictsAnotherLeg(bust, root));
     }
 
     /** The figures of all the legs are journaled first, and then their busts in order. So an earlier leg stands only if its bust was refused. */
-    private boolean contradictsAnotherLeg(ExecutionBust bust) {
+    private boolean contradictsAnotherLeg(ExecutionBust bust, Kept.Root own) {
         List<Kept.Root> legs = new SummaryLegs(state.reports)
                 .of(bust.id(), SummaryLegs.summaryOf(bust.refExecId()))
                 .toList();
@@ -73,7 +73,7 @@ final class StatedFigures {
         for (int i = 0; i < legs.size(); i++) {
             Kept.Root leg = legs.get(i);
             ExecutionId id = (ExecutionId) leg.original().id();
-            isEarlier &= !id.equals(bust.target());
+            isEarlier &= !id.equals(own.original().id());
             String itsBust = ExecutionId.ofLeg(SummaryLegs.summaryOf(bust.id().execId()), i + 1);
             if (isEarlier
                     ? leg.booked() != null

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.bookings;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
@@ -10,6 +11,12 @@ import org.shortfall.model.Side;
 
 /** Finds the legs that were booked from a spread's summary, by their names. */
 public record SummaryLegs(KeptReports kept) {
+    private static final Pattern LEG = Pattern.compile(".+/[1-9][0-9]?");
+
+    static boolean namesALeg(String execId) {
+        return LEG.matcher(execId).matches();
+    }
+
     static String summaryOf(String leg) {
         return leg.substring(0, Math.max(0, leg.lastIndexOf('/')));
     }

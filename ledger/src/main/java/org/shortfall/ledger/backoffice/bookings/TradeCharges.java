@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.legacy.MatchedCharges;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.ledger.state.Sections;
@@ -14,6 +15,7 @@ import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.ReportDetails;
+import org.shortfall.model.ReportedFigures;
 import org.shortfall.model.Trade;
 
 /**
@@ -21,12 +23,16 @@ import org.shortfall.model.Trade;
  * a correction replaces only those of its own form. {@link OrderCharges} decides which of a report's charges are booked.
  */
 final class TradeCharges {
+    private final InstrumentNames names;
+    private final SummaryChecks checks;
     private final Charges own;
     private final Charges ofSummaries;
     private final OrderCharges orders;
     private final MatchedCharges version5;
 
     TradeCharges(Sections state, SummaryChecks checks, Consumer<CashMovement> book, Consumer<CashMovement> bookLate) {
+        names = state.names.instruments();
+        this.checks = checks;
         own = new Charges(state, Charge.OF, book, bookLate);
         ofSummaries = new Charges(state, "summary's charges of ", book, bookLate);
         version5 = new MatchedCharges(state, own);
@@ -43,9 +49,13 @@ final class TradeCharges {
         ofSummaries.booked(trade, isLate);
     }
 
-    void corrected(Trade original, Trade before, Trade booked) {
-        own.corrected(original, before, booked);
-        ofSummaries.corrected(original, before, booked);
+    /** See {@link Charges#corrected}. */
+    void corrected(Trade original, Trade before, Execution booked, Trade stated, Rank rank) {
+        own.corrected(original, before, booked, stated, rank);
+        ofSummaries.corrected(original, before, booked, stated, rank);
+        if (!before.exactQuantity().equals(booked.exactQuantity()) || names.id(before) != names.id(booked)) {
+            checks.resized(booked);
+        }
     }
 
     void giveUp(Execution trade) {
@@ -63,7 +73,17 @@ final class TradeCharges {
     }
 
     Verdict take(Kept.Root root, Rank rank, ReportDetails details) {
-        return take(root, rank, details, charges -> ofForm(details).take(root, rank, charges));
+        Verdict verdict = take(root, rank, details, charges -> ofForm(details).take(root, rank, charges));
+        Trade booked = root.booked();
+        ReportedFigures subject = details.subject();
+        if (booked != null
+                && root.rank().depth() > 0
+                && !details.isOfSummary()
+                && subject != null
+                && subject.equals(ReportedFigures.of(booked.instrument(), booked))) {
+            own.restated(booked, details.charges());
+        }
+        return verdict;
     }
 
     void takeOfCorrection(Kept.Root root, Rank rank, ReportDetails details) {

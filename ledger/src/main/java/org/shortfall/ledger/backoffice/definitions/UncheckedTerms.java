@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,16 +45,17 @@ public record UncheckedTerms(Sections state) {
                 && isWithdrawn(stated)) {
             return new Verdict(Outcome.DUPLICATE, StatedTerms.WITHDRAWN);
         }
+        String terms = requireNonNullElse(stated.longTerms(), stated.terms());
         StoredReason reason = StoredReason.of(Reason.Cause.CHANGED_TERMS)
                 .withInput(stated.id())
-                .withDetail(Wording.STATED_TERMS, stated.terms())
+                .withDetail(Wording.STATED_TERMS, terms)
                 .withInstrument(stated.instrument());
         boolean isNew = state.doubts.raise(
                 state.names.accounts().intern(stated.account()),
                 reason,
-                state.versions.has(RuleChange.LATE_DEFINITIONS_MEET_EVERY_CHECK) && Conditions.areIn(stated.terms())
+                state.versions.has(RuleChange.LATE_DEFINITIONS_MEET_EVERY_CHECK) && Conditions.areIn(terms)
                         ? Awaited.definedFor(stated.account(), stated.instrument())
-                        : Awaited.definedAs(stated.terms(), stated.instrument()));
+                        : Awaited.definedAs(terms, stated.instrument()));
         compare(stated.account(), stated.instrument());
         return isNew ? Verdict.SAVED : Verdict.DUPLICATE;
     }
