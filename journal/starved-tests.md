@@ -14,6 +14,8 @@ A model imitated that on six cores. It ran the tests beside busy loops, and stop
 | `BenchTest.killingTheLeadersSiteLosesAndDoublesNothing`, on three routes of five | The readings of each second showed no change of leader | A run with an outage also waits for a leader before and after, and reads it |
 | `CheckIT` | [The checker's own stall](bugs/checker-blames-its-own-stall.md) | It counts only the time in which it ran |
 | `ActionsApiTest`, `HeldRequestTest` | A node that has stalled rightly answers 503 | The fixture sends again after those two messages, and no other |
+| `ConsoleMarksTest.sixWindowsAtOneNodeCanRead` | The sixth page had 5 s to load, which is mostly the browser's own work | Only the read has 5 s, counted in steps of 50 ms. With its bug put back, the test still fails |
+| The Python client's test of a failing site | A paused node answered. Either it had not stopped yet, or the imitation's own signal woke it: we did not tell which | The test waits until the nodes have stopped |
 
 ## What reading found
 
@@ -21,6 +23,9 @@ A model imitated that on six cores. It ran the tests beside busy loops, and stop
 - Tests of an answer's age compared it with a constant. They now compare it with the time that they measured.
 - No code can keep a bound in real time without a core. `Stalls` notes when a sleeping thread woke 20 ms late, or the host stole as much of a core. The tests of the 5 s in which a dead FIX session is flagged leave that time out.
   `RollingRestartIT` accepts a marked stale answer within a second of a stall. So on a host that stalls all the time it checks only the fills and the stream, and the simulator's `RollingRestartTest` alone checks freshness.
+- An idle FIX session keeps its connection and its lease with about a second to spare. `IdleSessionTest` checks that on simulated time. `SilenceTest` excuses a flag or a disconnection once stalls add up to half a second, and its venues go on answering probes until a flag has ended.
+- `FirmOrderTest` gave a live shard the one second that was meant for a dead one. It now sends again while the live shard's outcome is unknown.
+- The test of the console's rest after one slow read assumed that the read before took under 300 ms. It now has a clock of its own.
 
 ## What is left
 
@@ -28,3 +33,4 @@ Commands and many tests still have fixed timeouts, and a stall of several second
 
 `RollingRestartIT` passed with all its processes stopped together. It then failed with no stops, on six shared cores of a machine at a load average of about 50, with marked ages of up to 442 ms.
 They came as a node started, and as the lead was handed to it, [as they have before](bugs/rolling-restart-on-a-starved-machine.md). `Stalls` saw no stall then. It can't see a busy node's wait for a shared core or disk, which is the likely cause and was not proved.
+`LongCallTest` still races a fill against a long call. The ledger's tests of colliding names, splits and mergers used under a quarter of their timeouts when starved, and are unchanged.

@@ -5,3 +5,4 @@
 - **Cause:** Not traced. Both race real time, and we infer that they lacked cores. The first passed alone and with its class, as it did on 2925636e.
 - **Change:** Both are tagged `timed`, so they run last, on an idle machine. Their limits, workloads and assertions are unchanged.
 - **Cost:** They no longer meet the load of other tests.
+- **Later:** The first failed on [a starved machine](../starved-tests.md) too, and its page's load no longer has the 5 s.
