@@ -68,7 +68,7 @@ class TradingCoreTest {
                                 return !usesCore;
                             }
                             case "beforeInput" -> {}
-                            default -> note(method.getName(), args);
+                            default -> note(method.getName(), args == null ? new Object[0] : args);
                         }
                         return null;
                     });

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds beyond those of the build that have shown a bug. journal/a-week-in-any-order.md says which. */
 class RareWeeksTest {
@@ -29,6 +30,18 @@ class RareWeeksTest {
             })
     void everyAccountEndsRightOrSaysThatItMayNotBe(long seed) {
         assertThat(AnyOrderTest.run(seed).failures()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("Only a statement that follows the dividend's row adds it to an opening's cash.")
+    void aDividendFromBeforeTheOpeningCountsThoughItComesAfterAStatement() {
+        assertThat(AnyOrderTest.run(3001348).failures()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("A late split does not change what an opening has accrued.")
+    void aLateSplitCorrectsADividendFromBeforeTheOpening() {
+        assertThat(AnyOrderTest.run(3003431).failures()).isEmpty();
     }
 
     @Test
