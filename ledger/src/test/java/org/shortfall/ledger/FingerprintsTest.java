@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
@@ -75,6 +76,16 @@ class FingerprintsTest {
 
         assertThat(List.of(send(fill(0)), send(cash(0)), send(bust), send(later)))
                 .containsOnly(DUPLICATE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Version 4 saved only 32 bits of a fingerprint", withExceptions = AssertionError.class)
+    void otherFiguresUnderANumberOfVersion4AreAConflict() {
+        rig = opened(Version.V4);
+        send(fill(0));
+        rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(send(fill(1))).isEqualTo(CONFLICT);
     }
 
     private static List<Long> alike(LongUnaryOperator fingerprint) {

@@ -221,6 +221,65 @@ class ForgettingTest {
         assertThat(stateBytes() - before).as("under a byte for each").isLessThan(stocks.size());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A repeat no longer matches its original once its contract is forgotten",
+            withExceptions = AssertionError.class)
+    void aTrueRepeatInAForgottenContractRaisesNoFlag() {
+        define();
+        Fill fill = new Fill("old", 1, "A", "", name(0, 0), 5, price("1"), noon(0) * SECOND);
+        saveAll(fill);
+        settle();
+        live(9);
+
+        desk.send(fill);
+
+        assertThat(ContractDesk.doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The executions of a dropped trade date are forgotten",
+            withExceptions = AssertionError.class)
+    void aTrueRepeatFromADroppedTradeDateRaisesNoFlag() {
+        List<Execution> daily = IntStream.range(0, 9)
+                .mapToObj(day -> new Execution(
+                        new ExecutionId("fix", FIRST.plusDays(day), "E" + day, "A", Side.BUY),
+                        "",
+                        "ACME",
+                        1,
+                        price("50"),
+                        noon(day) * SECOND))
+                .toList();
+        for (Execution execution : daily) {
+            desk.clock(noon(days++));
+            saveAll(execution);
+        }
+
+        desk.send(daily.getFirst());
+
+        assertThat(ContractDesk.doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A closed source's fill is recognised only among the latest 260,000",
+            withExceptions = AssertionError.class)
+    void aTrueRepeatFromAClosedSourceRaisesNoFlag() {
+        desk.clock(noon(0));
+        Fill fill = new Fill("old", 1, "A", "", "ACME", 5, price("50"), noon(0) * SECOND);
+        saveAll(fill, new CloseSource("old"), Inputs.account("B", 0));
+        for (int from = 0; from < 300_000; from += 4096) {
+            desk.rig.apply(Inputs.fills(IntStream.range(from, from + 4096)
+                    .mapToObj(number -> Inputs.fill(number, "B", "ACME", 1, 50))
+                    .toList()));
+        }
+
+        desk.send(fill);
+
+        assertThat(ContractDesk.doubts(desk, "A")).isEmpty();
+    }
+
     private void tradeFlat(String account, String stock) {
         desk.fill(account, stock, 1, "50", noon(0));
         desk.fill(account, stock, -1, "50", noon(0));

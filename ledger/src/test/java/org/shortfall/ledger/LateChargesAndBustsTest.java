@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
@@ -189,6 +190,42 @@ class LateChargesAndBustsTest {
         desk.clock(90_000);
         reconcile(desk, 85_000, true, 0);
         assertThat(desk.causesAfterRestart("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An order's total is dated by its trade date, and not by its fills",
+            withExceptions = AssertionError.class)
+    void theTotalOfAnOrderThatWasFilledAfterTheOpeningRaisesNoFlag() {
+        Desk desk = new Desk(STOCK);
+        desk.clock(80_000);
+        desk.rig.apply(CutOff.ofOpening("A", 75_600 * Desk.SECOND), ACCOUNT);
+        fillOrder(desk, 79_000);
+
+        sendTotal(desk, 0, 80_000);
+
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Any cash break of its trade date may hold an order's total",
+            withExceptions = AssertionError.class)
+    void aTotalIsChargedThoughABreakFromBeforeItsOrderIsAsLarge() {
+        Desk desk = deskWithTrades();
+        desk.clock(80_000);
+        reconcile(desk, 75_600, true, -500);
+        fillOrder(desk, 79_000);
+
+        sendTotal(desk, 0, 80_000);
+
+        assertThat(desk.equity("A")).as("with %s", desk.causesAfterRestart("A")).isEqualByComparingTo("-1000");
+    }
+
+    private static void fillOrder(Desk desk, long second) {
+        desk.rig.apply(
+                new Execution(id("late"), "", "X", Quantity.of(1), 50 * ONE, second * Desk.SECOND),
+                new ReportDetails(id("late"), true, List.of(), false, null, "O", false));
     }
 
     private static void sendTotal(Desk desk, int day, long second) {

@@ -126,6 +126,19 @@ class MoneyReportedTwiceTest {
         assertThat(causes()).isNotEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "An opening does not say when its shares were bought",
+            withExceptions = AssertionError.class)
+    void sharesBoughtBetweenTheExTimeAndTheOpeningEarnNoDividend() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+
+        // The shares were bought at hour 25.
+        open(30, 0, 100);
+
+        assertThat(reconcile(50, 0)).isZero();
+    }
+
     /** Nobody sent A's purchase of 100 X, so its statements show only what that and the settlement did to its cash. */
     @ParameterizedTest
     @CsvSource({
@@ -289,6 +302,22 @@ class MoneyReportedTwiceTest {
             softly.assertThat(desk.refusal(new ExecutionBust(Executions.id("B").onDay(11), "KNOWN")))
                     .contains("too old");
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An execution is forgotten with its first trade date, while its other date is still kept",
+            withExceptions = AssertionError.class)
+    void anEveningTradeWhoseFirstDateIsDroppedCountsOnce() {
+        desk.rig.apply(account("A", 0), evening("E", 10));
+        for (int day = 11; day <= 17; day++) {
+            desk.send(new Execution(Executions.id("D").onDay(day), "", "X", 1, 60 * ONE, (24L * day + 15) * HOUR));
+        }
+        long held = desk.quantity("A", "X");
+
+        desk.send(evening("E", 11));
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(held);
     }
 
     private static Execution evening(String execId, long day) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.NumberSearch;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.GapDismissal;
@@ -240,6 +241,18 @@ class NumberExchangeTest {
         saveAfterALostFork();
 
         assertThat(causes(1, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A child's copy of a lost fill's number passes for another fill",
+            withExceptions = AssertionError.class)
+    void aLostFillThatIsResentAfterARecoveryFromBeforeAReshardRaisesNoFlag() {
+        save(2, 5, "A");
+
+        saveAfterALostFork();
+
+        assertThat(causes(1, "A")).isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.market.FrozenMarket;
 import org.shortfall.model.Fill;
 import org.shortfall.model.PriceConfirmation;
@@ -190,6 +191,20 @@ class OptionJumpsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A fill waits only half a second for the ticks that explain it",
+            withExceptions = AssertionError.class)
+    void anHonestFillInACrashRaisesNoFlagThoughItsFeedIsASecondLate() {
+        goLive();
+
+        // X has fallen to 450, and that tick is still on its way.
+        market.save(new Fill("venue", 901, "A", "", "OPT", 1, price("80"), market.nowS * SECOND + SECOND / 10));
+        play("1");
+
+        assertThat(causes("A")).doesNotContain(SUSPECT_FILL);
+    }
+
+    @Test
     void aLiveIndexOptionHasAMomentToFollowItsIndex() {
         start(INDEX, CHEAP_PUT);
         goLive();
@@ -211,6 +226,16 @@ class OptionJumpsTest {
         assertThat(causes(holder)).isEmpty();
         market.desk.rig.apply(new Activation(Version.V4));
         assertThat(causes(holder)).containsExactly(LAGGING_OPTION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An option's misprint within eightfold can be trusted",
+            withExceptions = AssertionError.class)
+    void aSmallMisprintOfAnOptionIsDoubted() {
+        play("OPT=5");
+
+        assertThat(causes(holder)).containsExactly(SUSPECT_MARK);
     }
 
     private void start(String... instruments) {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Fill;
@@ -230,6 +231,30 @@ class OsiNamesTest {
 
         firm.save(new SymbolChange("ELM-P40", "OTC-2"));
         assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A trade does not keep the name by which it came", withExceptions = AssertionError.class)
+    void aTrueHolderIsNotFlaggedWhenAnotherOptionGetsItsTerms() {
+        firm.stocks(100, "ELM");
+        firm.save(put("OTC-1"), fill("OTC-1"));
+
+        firm.save(put("ELM-P40"));
+
+        assertThat(firm.flags("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A trade does not keep the name by which it came", withExceptions = AssertionError.class)
+    void aTradeUnderAnOptionsOwnNameIsNotFlaggedByALateSplit() {
+        firm.stocks(100, "ELM");
+        firm.save(put("OTC-1"));
+        firm.desk.clock(4 * DAY);
+        firm.desk.fill("A", "OTC-1", 5, "1", 3 * DAY);
+
+        firm.save(StockDesk.split(1, "ELM", 2, 1, 5 * DAY / 2));
+
+        assertThat(firm.flags("A")).doesNotContain(Reason.Cause.LATE_SPLIT);
     }
 
     @Test

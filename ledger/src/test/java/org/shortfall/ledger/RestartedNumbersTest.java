@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.StatedTime;
 import org.shortfall.model.CashMovement;
@@ -63,6 +64,14 @@ class RestartedNumbersTest {
                         7,
                         new StatedTime(TUESDAY_NS, List.of(), StatedTime.Rule.EXACT)))
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A fill's time is no part of its content", withExceptions = AssertionError.class)
+    void aNewFillWithAnOldNumberAndTheSameFiguresIsNoDuplicate() {
+        assertThat(rig.apply(new Fill("venue", 1, "A", "", "X", 1, ONE, TUESDAY_NS))
+                        .outcomes())
+                .doesNotContain(Outcome.DUPLICATE);
     }
 
     @Test
@@ -118,6 +127,17 @@ class RestartedNumbersTest {
 
         assertThat(List.of(fill(TUESDAY_NS), cash(0), fill(laterNs), cash(laterNs)))
                 .containsOnly(outcome);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a time, a resend looks like a new fill under an old number",
+            withExceptions = AssertionError.class)
+    void aResentRowWithNoTimeRaisesNoFlag() {
+        start(Version.CURRENT);
+        assertThat(both(9, -1)).containsOnly(SAVED);
+
+        assertThat(both(10, -1)).containsOnly(DUPLICATE);
     }
 
     @ParameterizedTest

@@ -51,4 +51,36 @@ class TrustedSendersTest {
             assertThat(desk.rig.margin("A").inShortfall()).isFalse();
         }
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "Numbered fills of different sources are never compared",
+            withExceptions = AssertionError.class)
+    void aNumberedFillThatComesUnderTwoSourcesCountsOnce() {
+        Desk desk = new Desk(stock("X", 50), account("A", 0));
+        desk.clock(100);
+
+        desk.send(new Fill("venue", 1, "A", "", "X", 10, price("50"), 100 * SECOND));
+        desk.send(new Fill("copy", 1, "A", "", "X", 10, price("50"), 100 * SECOND));
+
+        if (doubts(desk, "A").isEmpty()) {
+            assertThat(desk.quantity("A", "X")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A fill's price within twofold of the mark is trusted",
+            withExceptions = AssertionError.class)
+    void aSolventAccountIsNotShortBecauseOfAMisprintedFill() {
+        Desk desk = new Desk(stock("X", 50), account("A", 3000));
+        desk.tick("X", "50", 100);
+
+        // The trade was at 50.
+        desk.fill("A", "X", 100, "90", 100);
+
+        if (doubts(desk, "A").isEmpty()) {
+            assertThat(desk.rig.margin("A").inShortfall()).isFalse();
+        }
+    }
 }
