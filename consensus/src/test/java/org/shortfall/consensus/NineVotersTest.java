@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The failures that nine voters are for, and what they cost beside three, in simulated time. */
 class NineVotersTest {
@@ -184,6 +185,19 @@ class NineVotersTest {
         cluster.node(A).run(() -> cluster.sequencer(A).attest(0));
 
         cluster.awaitCommits();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only four of the nine voters are left", withExceptions = AssertionError.class)
+    void aShardGoesOnWithoutTwoWitnessesAndAnotherSite() {
+        SimCluster cluster = loaded(1, 9);
+        site(B).skip(1).forEach(cluster::crash);
+
+        cluster.network.isolate(C);
+        cluster.startLoad(20 * MS);
+        cluster.runMs(15_000);
+
+        assertThat(cluster.acceptsWrites()).as(cluster.status(A).waitingFor()).isTrue();
     }
 
     private static long farBytesOfASecond(int voters) {

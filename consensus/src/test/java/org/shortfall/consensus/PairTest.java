@@ -10,6 +10,7 @@ import static org.shortfall.consensus.Timeline.MS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pair rule. Each test starts with C cut off, and with A leading and paired with B. */
 class PairTest {
@@ -203,6 +204,21 @@ class PairTest {
         cluster.restart(lost);
         swapDarknessTo(C);
         assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A survivor that stood still may have been replaced, so it vouches for no empty disk",
+            withExceptions = AssertionError.class)
+    void aSurvivorThatStandsStillAsItsPartnerLosesItsDiskNeedsNoOperator() {
+        cluster.crash(B);
+        cluster.node(A).pause(1500 * MS);
+        cluster.runMs(2000);
+
+        cluster.restartWith(B, SimDisk.empty());
+        cluster.runMs(15_000);
+
+        assertThat(cluster.acceptsWrites()).as(cluster.status(A).waitingFor()).isTrue();
     }
 
     private void swapDarknessTo(int site) {

@@ -1,10 +1,15 @@
 package org.shortfall.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.consensus.Checker.require;
+import static org.shortfall.consensus.SimCluster.A;
+import static org.shortfall.consensus.SimCluster.B;
+import static org.shortfall.consensus.SimCluster.C;
 import static org.shortfall.consensus.Timeline.MS;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While a site is dark the survivors restart in turn, with any disk, and the shard must heal each time. */
 class SecondFaultTest {
@@ -13,6 +18,21 @@ class SecondFaultTest {
     @Test
     void aShardHealsFromEachRestartInTheDark() {
         Seeds.run(300, SecondFaultTest::run);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard with two empty disks waits for an attestation",
+            withExceptions = AssertionError.class)
+    void aShardHealsFromTheLossOfTwoDisks() {
+        SimCluster cluster = new SimCluster(1).started();
+        assertThat(cluster.acceptsWrites()).isTrue();
+
+        cluster.restartWith(A, SimDisk.empty());
+        cluster.restartWith(B, SimDisk.empty());
+        cluster.runMs(15_000);
+
+        assertThat(cluster.acceptsWrites()).as(cluster.status(C).waitingFor()).isTrue();
     }
 
     private static void run(long seed) {
