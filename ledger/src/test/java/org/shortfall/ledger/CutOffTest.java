@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -405,6 +406,25 @@ class CutOffTest {
         assertThat(causes("A")).isEmpty();
 
         reconcile(true, new OfPosition("", "X", Quantity.of(5), 0));
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A dismissed undated_opening is not raised again by a later statement",
+            withExceptions = AssertionError.class)
+    void soItIsAfterADismissalThatAnsweredForAnEarlierCutOff() {
+        open("A", EARLIER_NS);
+        desk.send(new UnknownTime("A", 0, LATER_NS));
+        long flagged = position();
+        desk.send(new Fill("s", 1, "A", "", "X", 5, 60 * ONE, LATER_NS));
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+        desk.send(new Dismissal("A", flagged, "ann", "the opening lacks it"));
+        desk.restart();
+        assertThat(causes("A")).isEmpty();
+
+        reconcile(true, new OfPosition("", "X", Quantity.of(5), 0));
+
         assertThat(causes("A")).containsExactly(UNDATED_OPENING);
     }
 

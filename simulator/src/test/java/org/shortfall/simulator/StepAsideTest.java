@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
@@ -273,6 +274,28 @@ class StepAsideTest {
             Listing past = s.simulation.ask(
                     s.b, "the past", (service, reply) -> service.query(question, Gate.CONFIRMED, reply));
             assertThat(past.answers()).isNotEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only damage that a start would meet is mended", withExceptions = AssertionError.class)
+    void aNodeMendsADamagedFileFromBeforeItsNewestSnapshot() {
+        Scenario.playWithSnapshotsEvery(1 << 20, s -> {
+            s.clientsUse(s.a);
+            Query.ExportAt question = new Query.ExportAt(s.b.position() - 1);
+            s.awaitSnapshots(s.b, 1);
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            haltPrices(s);
+            s.b.historyHasHoles = true;
+            s.b.disk.flipBit("journal-000000000001", Byte.SIZE * (20 * 4096 + 40));
+
+            s.b.call(service -> service.query(question, Gate.CONFIRMED, Reply.of(_ -> {}, _ -> {})));
+            s.run(15_000);
+
+            List<Object> replies = new ArrayList<>();
+            s.b.call(service -> service.query(question, Gate.CONFIRMED, Reply.of(replies::add, replies::add)));
+            s.simulation.await("the answer", () -> !replies.isEmpty());
+            assertThat(replies.getFirst()).isNotInstanceOf(Failure.class);
         });
     }
 
