@@ -16,9 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
@@ -119,6 +121,25 @@ class LostHistoryTest {
         assertThatThrownBy(() -> Audit.of(archive, null).recompute(26))
                 .isInstanceOf(StorageException.class)
                 .hasMessageContaining("a recovery may have lost");
+    }
+
+    @Test
+    void theLastPositionThatARecoveryKeptIsFromBeforeIt() {
+        long dismissed;
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(OPENING);
+            files.commit(payment(1, 2));
+            files.commit(new Restoration(1_800_000_000));
+            dismissed = files.commit(new Records(9, List.of(new GapDismissal(GapDismissal.RECOVERY, "kim", "done"))));
+        }
+        List<String> marks = new ArrayList<>();
+        Audit audit = Audit.of(data, null).whenRecovering(() -> marks.add("recovered"));
+        String account = audit.recompute(1).accounts().getFirst().account();
+
+        var _ = audit.asOf(List.of(new AccountAt(account, 2), new AccountAt(account, dismissed)));
+        assertThat(marks).isEmpty();
+        var _ = audit.asOf(List.of(new AccountAt(account, dismissed - 1)));
+        assertThat(marks).isNotEmpty();
     }
 
     @Test

@@ -73,6 +73,11 @@ public final class TagCounter implements Section {
         count(1);
     }
 
+    /** Lets a replay look at the present position, ahead of changes that belong to the next. */
+    public void showPosition() {
+        effects.beforeInput(position);
+    }
+
     /** Runs the step that is due between inputs, if it has not been run. */
     void endInput() {
         endInput.run();

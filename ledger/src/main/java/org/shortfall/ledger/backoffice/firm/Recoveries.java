@@ -50,6 +50,9 @@ public final class Recoveries implements Section {
 
     public void take(Restoration restoration) {
         if (state.versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
+            if (state.versions.has(RuleChange.POSITIONS_JUMP_IN_A_RECOVERY)) {
+                state.progress.showPosition();
+            }
             state.exchange.onRecovery();
             state.ownership.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
