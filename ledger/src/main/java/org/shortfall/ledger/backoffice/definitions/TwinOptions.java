@@ -50,6 +50,11 @@ final class TwinOptions {
         changed.clear();
     }
 
+    private boolean hasNewSeries(int id) {
+        Terms before = changed.get(id);
+        return before != null && !isOfSeries(id, before);
+    }
+
     private boolean isOfSeries(int id, Terms terms) {
         return state.instruments.get(id).terms().isOfOneSeriesWith(terms);
     }
@@ -85,7 +90,8 @@ final class TwinOptions {
                                 state.names.instruments().survives(earlier) && answersTo(earlier, underlying, symbols))
                         .limit(2)
                         .toList();
-        if (fitting.size() == 1) {
+        // One that has only just got these terms itself, as in a split, was never found by them.
+        if (fitting.size() == 1 && !hasNewSeries(fitting.getFirst())) {
             doubt(fitting.getFirst(), id);
         }
     }
