@@ -11,17 +11,20 @@ import org.slf4j.LoggerFactory;
 /** Keeps a voter's {@link KnownBoots} in the cluster's folder, where they outlast its data folder. */
 final class PeerStartsFile implements AutoCloseable {
     private final String name;
+    private final String clusterId;
     private final NotesFile file;
 
     PeerStartsFile(ClusterFolder cluster, VoterConfig voter) {
         name = voter.name() + ".peer-starts";
+        clusterId = cluster.config().id().toString();
         file = new NotesFile(cluster.path().resolve(name));
     }
 
+    /** A host may still have the file of an earlier cluster, whose numbers would make a sound partner seem replaced. */
     KnownBoots read() {
         Map<String, String> notes = file.notes();
         try {
-            return notes.isEmpty()
+            return !clusterId.equals(notes.get("cluster"))
                     ? KnownBoots.NONE
                     : new KnownBoots(
                             Long.parseLong(notes.getOrDefault("era", "")),
@@ -36,6 +39,7 @@ final class PeerStartsFile implements AutoCloseable {
 
     void write(KnownBoots boots) {
         file.set(Map.of(
+                "cluster", clusterId,
                 "era", Long.toString(boots.era()),
                 "numbers", boots.numbers().stream().map(String::valueOf).collect(Collectors.joining(" "))));
     }
