@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -154,6 +155,23 @@ class TwinAccountsTest {
         assertThat(objection(shards).orElseThrow()).contains("NEW");
         sendAgain(shards, Stream.of(rate));
         assertThat(objection(shards)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Shards compare instruments by name, and this one means two companies with equal terms",
+            withExceptions = AssertionError.class)
+    void norDoesATickerThatANewListingHasTakenSince() {
+        ShardPair shards = new ShardPair();
+        shards.decide(10, Inputs.stock("OLD", 10));
+        shards.carry();
+        shards.decide(20, new SymbolChange("OLD", "NEW", 20 * SECOND, SymbolChange.Type.RENAME));
+        shards.decide(30, Rows.terms("NEW long_rate=0.9 stated_at=30"), Inputs.stock("IPO", 10));
+        shards.decide(40, new SymbolChange("IPO", "OLD", 40 * SECOND, SymbolChange.Type.RENAME));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards)).isPresent();
     }
 
     @Test
