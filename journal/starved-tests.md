@@ -27,6 +27,12 @@ A model imitated that on six cores. It ran the tests beside busy loops, and stop
 - `FirmOrderTest` gave a live shard the one second that was meant for a dead one. It now sends again while the live shard's outcome is unknown.
 - The test of the console's rest after one slow read assumed that the read before took under 300 ms. It now has a clock of its own.
 
+## What a review tightened
+
+- `HeldRequestTest` resent on the same connection, and so passed with a planted bug that turned away every connection that was opened early. It now starts again with new connections, and fails with that bug.
+- `RollingRestartIT` would have passed on a stalling host although a site stayed stale for good. It now waits for a fresh answer at each site.
+- `TakingUpTest` would have accepted a passing flag for a venue that never logs on. The flag must again stand after 6 s.
+
 ## What is left
 
 Commands and many tests still have fixed timeouts, and a stall of several seconds will fail them. `BenchTest` gives its parts 8 s to connect.

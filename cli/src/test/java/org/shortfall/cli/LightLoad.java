@@ -34,6 +34,7 @@ final class LightLoad implements AutoCloseable {
     final Queue<String> complaints = new ConcurrentLinkedQueue<>();
 
     final AtomicLong fills = new AtomicLong();
+    final AtomicLong freshAnswers = new AtomicLong();
     final AtomicInteger oldestAgeMs = new AtomicInteger();
     final AtomicInteger staleAfterStalls = new AtomicInteger();
 
@@ -41,7 +42,6 @@ final class LightLoad implements AutoCloseable {
     private final ShortfallClient client;
     private final Stalls stalls;
     private final List<Thread> threads;
-    private volatile boolean hasBeenFresh;
     private volatile long troubleAtNs = System.nanoTime();
     private volatile boolean watching;
     private volatile boolean stopped;
@@ -59,7 +59,7 @@ final class LightLoad implements AutoCloseable {
 
     /** Since the last stale answer that no stall explains. A new cluster has some, until its feeds have started. */
     long calmForNs() {
-        return hasBeenFresh ? System.nanoTime() - troubleAtNs : 0;
+        return freshAnswers.get() > 0 ? System.nanoTime() - troubleAtNs : 0;
     }
 
     void watch() {
@@ -103,7 +103,7 @@ final class LightLoad implements AutoCloseable {
     private void checkAge(boolean stale, int ageMs, Object seen) {
         oldestAgeMs.accumulateAndGet(ageMs, Math::max);
         if (!stale) {
-            hasBeenFresh = true;
+            freshAnswers.incrementAndGet();
         } else if (stalls.lostSince(System.nanoTime() - RECOVERY.toNanos()).isZero()) {
             complain(seen);
         } else {

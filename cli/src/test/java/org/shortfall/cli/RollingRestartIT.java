@@ -56,6 +56,10 @@ class RollingRestartIT {
             for (LightLoad site : sites) {
                 long fillsBefore = site.fills.get();
                 Shell.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
+                // On a machine that often stalls, nothing else would show that a site stays stale.
+                long freshBefore = site.freshAnswers.get();
+                Shell.await(
+                        "a fresh answer", () -> site.freshAnswers.get() > freshBefore || !site.complaints.isEmpty());
                 System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms, "
                         + site.staleAfterStalls + " stale after stalls");
             }

@@ -134,6 +134,8 @@ class TakingUpTest {
             FixCluster.await(() -> cluster.margin("A").incomplete());
 
             assertThat(stalls.runSince(startNs)).isLessThan(Duration.ofSeconds(6));
+            Thread.sleep(Duration.ofSeconds(6).minusNanos(System.nanoTime() - startNs));
+            assertThat(cluster.margin("A").incomplete()).as("the flag lasts").isTrue();
         }
     }
 

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -49,17 +51,27 @@ class HeldRequestTest {
         assertThat(cluster.read("/v1/instruments").toString()).contains("0.57");
     }
 
+    /** After a stall it starts again with new connections, since a resend would not have waited. */
     @Test
     void aConnectionThatWasOnlyOpenedEarlyChangesAnythingElse() throws Exception {
         cluster.save("/v1/instruments", "[{'instrument':'ASH','kind':'stock','price':'10','feed':'manual'}]");
-        try (Socket terms = connect();
-                Socket undated = connect()) {
-            changeLater("OAK");
+        AtomicInteger tries = new AtomicInteger();
+        HttpCluster.await(() -> {
+            try (Socket terms = connect();
+                    Socket undated = connect();
+                    Socket pooled = connect()) {
+                post(pooled, "instruments", "[{'instrument':'BOX','kind':'stock','price':'10','feed':'manual'}]");
+                changeLater("OAK" + tries.incrementAndGet());
 
-            assertThat(post(terms, "instruments", changeNow("ASH"))).isEqualTo(200);
-            assertThat(post(undated, "marks", "[{'instrument':'ASH','price':'11'}]"))
-                    .isEqualTo(200);
-        }
+                List<HttpCluster.Result> results = List.of(
+                        postOnce(terms, "instruments", changeNow("ASH")),
+                        postOnce(undated, "marks", "[{'instrument':'ASH','price':'11'}]"),
+                        postOnce(pooled, "marks", "[{'instrument':'BOX','price':'11'}]"));
+
+                assertThat(results).allMatch(result -> result.status() == 200 || result.isOfStall());
+                return results.stream().noneMatch(HttpCluster.Result::isOfStall);
+            }
+        });
     }
 
     @Test

@@ -26,12 +26,14 @@ class ReadEndpointsTest {
         Token caughtUp = before.including(defined);
         Answer answer = new Answer("NEW", new Margin(BigDecimal.ONE, BigDecimal.ONE, false, false), defined, 5, false);
         ShortfallClient node = (ShortfallClient) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ShortfallClient.class},
-                (_, method, arguments) -> CompletableFuture.completedFuture(
-                        method.getName().equals("query")
-                                ? new Seen<>(List.of(), caughtUp)
-                                : new Seen<>(Optional.of(answer).filter(_ -> arguments[0].equals("NEW")), caughtUp)));
+                getClass().getClassLoader(), new Class<?>[] {ShortfallClient.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("query")) {
+                        return CompletableFuture.completedFuture(new Seen<>(List.of(), caughtUp));
+                    }
+                    assertThat(arguments[1]).usingRecursiveComparison().isEqualTo(Consistency.after(caughtUp));
+                    return CompletableFuture.completedFuture(
+                            new Seen<>(Optional.of(answer).filter(_ -> arguments[0].equals("NEW")), caughtUp));
+                });
         Consistency staleOk = Consistency.after(before).orStale();
 
         assertThat(((HttpReply.Whole) ReadEndpoints.confirmAbsence(node, 1, "NEW", staleOk)
