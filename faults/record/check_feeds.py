@@ -135,7 +135,10 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
             [M.modes.get((M.feed[name], s, int(r["when"] / 2))) for s in "abc"],
             r,
         )
-        if name in M.drops:
+        if name in M.drops and r["t0"] < H["old_nodes_until"][r["shard"]] and M.has_just_returned(name, r["when"]):
+            # The old release has this bug: journal/bugs/watermark-overtakes-its-omissions.md.
+            count["  answers of the old release just after a feed's return"] += 1
+        elif name in M.drops:
             expect(
                 "Fresh: a symbol that the feed has dropped is stale",
                 not (

@@ -496,8 +496,9 @@ def fault(kind: str) -> str:
         kind, node = kind.split("-", 1)
         c.kill(node, rnd.choice([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL]))
         c.builds[node] = c.first_build if kind == "downgrade" else ROOT
-        if any(all(c.builds[f"{s}{n}"] == ROOT for s in "abc") for n in range(1, args.shards + 1)):
+        if all(c.builds[s + node[1]] == ROOT for s in "abc"):
             H["upgrade"]["may_be_active"] = min(H["upgrade"]["may_be_active"], now())
+            H["old_nodes_until"][int(node[1])] = min(H["old_nodes_until"][int(node[1])], now())
         restart(node)
         time.sleep(3)
     elif kind == "activate":

@@ -9,7 +9,8 @@ from collections.abc import Collection, Iterable
 from datetime import date, timedelta
 from typing import Any
 
-from rig import INF, Json, iso, now, until
+from procedures import RULES
+from rig import INF, Json, iso, now, shard_of, until
 from stage import H, args, c, spawn
 
 
@@ -172,24 +173,24 @@ def undated_once(s: Story) -> None:
     s.expect(a, 10, may=["unchecked_repeat"] * (ack["tries"] > 1), must=["unchecked_repeat"] * ("reason" in ack))
 
 
+def may_have_old_rules(account: str) -> bool:
+    if not args.upgrade_from or "active" in H["upgrade"]:
+        return False
+    return all(c.metric(f"{site}{shard_of(account, args.shards)}", "rules_version") != RULES for site in "abc")
+
+
 def undated_again(s: Story) -> None:
     a = s.account()
     kind, row = s.r.choice(
         [("fills", fill(a)), ("cash", dict(source=a, sequence=1, account=a, amount="10", time=iso(now() - 0.01)))]
     )
-    s.send(kind, s.r.choice([row, undated(row)]), NEW)
-    ack = s.send(
-        kind,
-        s.r.choice(
-            [
-                undated(row),
-                dict(row, time=iso(now() + 1)),
-                dict(row, time=iso(now() - 1)),
-                dict(row, time=iso(now() - 30)),
-            ]
-        ),
-        ["duplicate"],
-    )
+    s.send(kind, first := s.r.choice([row, undated(row)]), NEW)
+    ahead = s.r.choice([0, 1, -1, -30])
+    # Version 6 took any earlier time for that of an undated original.
+    may_agree = "time" not in first and ahead < 0 and may_have_old_rules(a)
+    ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate"])
+    if may_agree and "reason" not in ack:
+        return s.expect(a, 10, may=["unchecked_repeat"] * s.resent)
     s.holds("reason" in ack, "a repeat with another time or none has a reason", ack)
     s.expect(a, 10, must=["unchecked_repeat"])
 
@@ -347,7 +348,8 @@ def dismissed(s: Story) -> None:
     s.send("fills", dict(f, quantity=11), ["conflict"])
     s.expect(a, 10, must=["conflict"], last=False)
     for d in s.get("/v1/doubts?limit=100000&holders=1")["doubts"]:
-        if d.get("account") == a:
+        # If a recovery has lost the account, its true fill is listed too, as it waits in suspense.
+        if d.get("account") == a and d["reason"] == "conflict":
             s.send(
                 "dismissals",
                 dict(account=a, position=d["position"], operator="ops", reason="checked"),
