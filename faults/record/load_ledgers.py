@@ -461,9 +461,9 @@ def probe(site: str, seconds: float) -> None:
 
 
 def configure(c: Cluster) -> None:
-    declared = ["--resends", "true", "--hours", "none"] * c.upgraded
     second_copy = ["both", "--sender", "BOTH", "--target", venue.SECOND_TARGET] + ["--copy", "backup"] * c.upgraded
     for words in [[source, "--sender", sender] for sender, source in SOURCES.items()] + [second_copy]:
+        declared = ["--resends", "true", "--hours", venue.hours_of(words[2])] * c.upgraded
         done = c.cli("fix-session", *words, *declared)
         assert done.returncode == 0, done
 

@@ -138,6 +138,10 @@ def declare() -> None:
     """What the operator does once the new rules are active: states the facts that release 0.5.0 had no fields for."""
     c.upgraded = True
     toml = c.dir / "cluster.toml"
-    text = toml.read_text().replace("[[fix_sessions]]\n", '[[fix_sessions]]\nresends = true\nhours = "none"\n')
+    text = re.sub(
+        r"sender_comp_id = .(\w+).\n",
+        lambda m: f'{m[0]}resends = true\nhours = "{venue.hours_of(m[1])}"\n',
+        toml.read_text(),
+    )
     toml.write_text(re.sub(rf"(target_comp_id = .{venue.SECOND_TARGET}.\n)", r'\1copy = "backup"\n', text))
     workloads.add_pay_dates(R, random.Random(rnd.random()))

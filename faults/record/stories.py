@@ -15,6 +15,7 @@ from stage import H, args, c, spawn
 
 
 NEW = ("saved", "duplicate")  # A first copy whose call was given up may have been saved.
+DECIDED_BY_SHARD_1 = ("splits", "dividends", "symbol-changes")
 numbers = itertools.count()
 
 
@@ -45,6 +46,7 @@ def send(kind: str, row: Json | list[Json], r: random.Random, patient: bool = Fa
                 and "is not defined" in ack.get("reason", reply.get("error", ""))
                 and rec.get("lost", INF) < now()
                 and asked < rec.get("resent", INF)
+                and (rec["shard"] == 1 or kind not in DECIDED_BY_SHARD_1)
             ):
                 # The recovered shard has lost that name, so the sender tries again once it is back.
                 until(lambda: "resent" in rec, 200, "the lost inputs were not sent again")
