@@ -83,10 +83,10 @@ A third tester (a model) had six cores, which were 7% to 26% idle. Every upgrade
 11. The recorder's clients never resent what the recovered shard had refused for a name that it had lost: actions and an override in 910001, and a statement in 910016. They now do.
 12. The product's: **the replicas' states differed** once version 7 began, and a sound node rebuilt. In 910008 the shard also answered nothing for 10 s. No figure was wrong.
     When a FIX venue had lost messages, `Coverage.settle` set a time under version 6, whose snapshots leave it out. So its value depended on when each node had last started.
-13. The checker holds version 6 to the rules of version 7. Eight repeats with an earlier time had no flag, all before the last node was upgraded. One answer on a dropped symbol was fresh, while its shard still had only old nodes.
+13. The checker held version 6 to the rules of version 7. Eight repeats with an earlier time had no flag, all before the last node was upgraded. One answer on a dropped symbol was fresh, while its shard still had only old nodes.
 14. Partly traced. A second FIX copy lost its node before it had first caught up, and flagged every account for 16 s in which the main copy was up to date.
     The two had logged on within a second, so the shard probably could not prove that the main one began first. With 3 s between the Logons, two trials raised no flag.
-15. The recorder's, and not mended. The story `dismissed` dismisses every doubt of its account. The recovery had lost that account, so the story dismissed its own waiting fill.
+15. The recorder's. The story `dismissed` dismissed every doubt of its account. The recovery had lost that account, so the story dismissed its own waiting fill.
 
 ### Checks that had been loosened
 
@@ -102,6 +102,44 @@ The same tester compared the recorder with the three that it was merged from, fu
 | A reshard's overlapping faults lasted 8 s | They last 10 s again |
 | A cash break may flag an unpaid dividend | Kept, as the manual has that rule. The flag is never required, and its currency is not checked |
 | Each settled option has its own underlying | Kept, as options with the same terms rightly flag each other. But no run can now meet the bug of cause 7 |
+
+## Runs after the next fixes
+
+A fourth tester (a model) had six cores, which also ran builds and unit tests. Seeds 920001, 920002 and 920012 never started, through that tester's mistakes in setting them up.
+
+| Seed | Commit | Load, shards and voters | Faults | Reads | Verdict |
+|---|---|---|---|---|---|
+| 920003 | `8843dbd0` | `margins`, 1, 3 | An upgrade | 19,694 | **Failed** (16) |
+| 920004 | `8843dbd0` | `feeds`, 2, 3 | An upgrade | 17,194 | **Failed** (13), for nine repeats |
+| 920005 | `8843dbd0` | `ledgers`, 1, 3 | An upgrade | 14,928 | Held |
+| 920006 | `035d145e` | `margins`, 1, 3 | An upgrade | 15,930 | Held |
+| 920007 | `035d145e` | `feeds`, 1, 3, with TLS | A cut; a recovery, which lost 52 inputs | 10,707 | Held |
+| 920008 | `035d145e` | `ledgers`, 1, 3 | An upgrade | 19,167 | **Failed** (17) |
+| 920009 | `035d145e` | `feeds`, 1, 3 | An upgrade | 17,950 | Held |
+| 920010 | `035d145e` | `flood`, 1, 9, with TLS | An upgrade | 213 | Held |
+| 920011 | `035d145e` | `feeds`, 1 to 2, 3 | A pause and two lost disks; a reshard with overlapping faults | 8,148 | Held |
+| 920013 | `c602ed1e` | `ledgers`, 1, 3 | 5: lost and full disks, damaged files, failed syncs and then a power cut | 9,251 | Held |
+| 920014 | `c602ed1e` | `ledgers`, 1, 3 | An upgrade | 16,018 | **Failed** (18) |
+| 920015 | `c602ed1e` | `feeds`, 2, 3 | A kill; a recovery of shard 2, which lost 49 inputs | 11,141 | **Failed** (19) |
+
+16. Cause 12, whose fix this commit lacked. All three nodes started again within two seconds. A replay through snapshots differed from a straight one only in that time, and with the fix it did not differ.
+17. The recorder's. A session with no hours now flags every new sequence, and the daily venue stated none. It now states hours that leave its resets out, as the upgrade steps say. The check is unchanged.
+18. Not traced. A client that books statements had not finished 40 s after the load stopped, so the run ended before its final exports. No other check failed.
+    The cores were 6% idle, and two nodes were replaying for `why` and `activity`. It resembles cause 6.
+19. Not traced, and perhaps the product's. One of 5,925 fresh answers, at a2 while a1 was restarting, lacked a tick's correction with the same time.
+    The correction was due 234 ms before the read, and the answer stated an age of 227 ms. The feed had no injected fault, and the cores were 9% idle.
+
+The earlier runs' open causes were settled too.
+
+- **Cause 13.** A repeat with an earlier time may now pass quietly only if its original was undated, and no node of its shard showed version 7 just before.
+  The fresh answer came 57 ms after all three copies of its feed had returned, which fits [a bug of the old release](bugs/watermark-overtakes-its-omissions.md). That is excused for half a second after a dead copy returns, while the shard has an old node.
+- **Cause 14 is a false flag, and is open.** A shard dates the Logon of the copy that stands in as late as it can have been, here at 23.79 s, and that of the failed copy as early, here by 23.67 s.
+  The nodes logged them at 23.58 s and 23.90 s. Any allowance could hide a fill that only the failed copy had, so none was made.
+- **Cause 15.** The story dismisses only its conflict.
+- **Cause 11.** Its mend let any shard refuse an action for an undefined name during a recovery. Only a recovered shard 1 may now do so. The third tester's other changes loosened no check.
+
+No second case of cause 12 was found. The journals of four upgrades were replayed straight on, and again through a snapshot every 100 entries, and none of 716 comparisons differed.
+The fields and sections that version 7 adds to the ledger's snapshots were also read for a change under version 6. They are those of FIX sessions, dividends, former names, doubts, recoveries, lost names and missed sessions.
 
 ## Bugs of the first runs
 
