@@ -40,3 +40,12 @@ Commands and many tests still have fixed timeouts, and a stall of several second
 `RollingRestartIT` passed with all its processes stopped together. It then failed with no stops, on six shared cores of a machine at a load average of about 50, with marked ages of up to 442 ms.
 They came as a node started, and as the lead was handed to it, [as they have before](bugs/rolling-restart-on-a-starved-machine.md). `Stalls` saw no stall then. It can't see a busy node's wait for a shared core or disk, which is the likely cause and was not proved.
 `LongCallTest` still races a fill against a long call. The ledger's tests of colliding names, splits and mergers used under a quarter of their timeouts when starved, and are unchanged.
+
+## The benchmark's first Logon
+
+On a busy machine `BenchTest.killingTheLeadersSiteLosesAndDoublesNothing` failed by FIX, as both sessions of one site had "skipped 1 message, from 1".
+The benchmark's venue had used number 1 for a Logon of which the cluster had no record, logged on with 2, and gap-filled 1. The flag was right. The test's log does not show why that Logon failed.
+
+The venue now uses a number only once its Logon is written. That covers a node that dies or hangs up before the TLS handshake ends. Against a server that reset the first connection, the next Logon had number 2 before the change, and has 1 now.
+
+A first Logon that is written and never answered can still fail the test. We did not make the venue begin at 1 again then. By a model's reading, if the node saved that Logon and died, a second number 1 opens `reset-COMPID`, where number 2 is accounted for. The venue can't tell the two cases apart.
