@@ -13,4 +13,4 @@ A new trade with PossResend, a bust of an unknown trade and a cross between two 
 account's later ones, and the other accounts' pass. It costs one more round trip in a batch that has such a report. The test is `DownShardTest.aReportThatNeedsEveryShardHoldsUpOnlyItsOwnAccount`.
 
 Booking the trade at once and searching later was rejected on paper. If the node died in between, the resent trade would be a known one, and nobody would search.
-A session can still wait while two shards are down.
+Only one shard gets a backlog, so a look-up in a second one that is down still holds up the session. `bustsForTwoShardsThatAreDownHoldUpNoFillForAThird` is expected to fail.

@@ -7,3 +7,4 @@
 - **Test:** The cases with `x`, `p` and `Q` in `DeclaredSpreadsTest`, and its `aCorrectedSummaryAwaitsACorrectionOfEachLegWhoseQuantityItChanges`.
 - **Cost:** A fill of such a source writes the same two notes, with up to 66 spare amounts in each sum. A summary writes one more. Not timed.
 - **Still open:** If no fill has the summary's OrderID, an outright trade of that second can hide a leg in its own instrument, or one that the summary does not name. It may be that leg. `anOutrightTradeInAMissingLegsInstrumentDoesNotHideIt` is expected to fail.
+- **Still open:** A leg counts with its first quantity, so the flag outlasts a correction that makes it whole. `SoundReportsTest.aLegThatIsCorrectedUpToItsSummarysQuantity` is expected to fail.

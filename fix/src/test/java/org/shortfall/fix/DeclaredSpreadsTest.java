@@ -209,6 +209,27 @@ class DeclaredSpreadsTest {
         assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            600=CL|600=CLH7,                  true
+            600=[N/A]|600=CLH7,               true
+            600=CL|1418=20|600=CL|1418=10,    true
+            600=CL|637=71|600=CL|637=70,      true
+            600=CL|1418=20|600=CL|1418=20,    false
+            600=CL|1418=10|600=CLH7|1418=20,  false
+            600=CLH7|600=CLH7,                false
+            """)
+    void aBustMayListLegsThatShareARootInAnotherOrder(String legs, boolean fits) {
+        shard.save(Instrument.future("CLH7", 70 * Decimals.ONE, 1000, Decimals.ONE));
+        shard.save(Instrument.future("CLM7", 71 * Decimals.ONE, 1000, Decimals.ONE));
+        declare("summaries");
+        assertThat(bookOne("17=S|55=PAIR|442=3|31=72|555=2|600=CLH7|624=2|623=1|637=70|600=CLM7|624=1|623=2|637=71"))
+                .isEqualTo(Result.SAVED);
+        bookOne(amending("H", "S") + "|55=PAIR|442=3|31=0|32=0|555=2|" + legs);
+        assertThat(shard.figures(ACCOUNT).isEmpty()).isEqualTo(fits);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
+    }
+
     @Test
     void aSpreadsBustMayNameItsCorrection() {
         declare("summaries");

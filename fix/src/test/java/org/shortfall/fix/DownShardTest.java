@@ -6,22 +6,27 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.provision.Topologies;
 
-/** One of two shards answers no look-up. */
+/** No shard but the first answers a look-up. */
 @Timeout(60)
 class DownShardTest {
     private static final String UP = VenueRun.ACCOUNTS.getFirst();
@@ -89,14 +94,42 @@ class DownShardTest {
                 .allMatch(account -> cluster.shardOf(account).margin(account).incomplete());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Only the first shard that fails to answer gets a backlog",
+            withExceptions = CompletionException.class)
+    void bustsForTwoShardsThatAreDownHoldUpNoFillForAThird() {
+        ClusterConfig three = Topologies.local(3, Topologies.DEFAULT_BASE_PORT, false);
+        start(true, three);
+        var _ = book(report(accountOf(three, 2), "17=3|150=H|19=1"));
+        var _ = book(report(accountOf(three, 3), "17=4|150=H|19=2"));
+        assertThat(book(report(accountOf(three, 1), "17=5")).join()).containsExactly(Result.SAVED);
+    }
+
+    private static String accountOf(ClusterConfig config, int shard) {
+        return IntStream.range(0, 99)
+                .mapToObj(number -> "A" + number)
+                .filter(name -> config.shardOf(name) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
     private void start(boolean failsAtOnce) {
+        start(failsAtOnce, VenueRun.CLUSTER);
+    }
+
+    /** @param config the shards as the booker sees them */
+    private void start(boolean failsAtOnce, ClusterConfig config) {
         ShortfallClient client = cluster.start("a1", VenueRun.SESSION, new SimulatedNode.Disk(VenueRun.SESSION))
                 .client();
         InvocationHandler handler = (_, method, args) -> {
+            if (method.getName().equals("cluster")) {
+                return config;
+            }
             if (isBack.isDone()
                     || args == null
                     || args.length != 3
-                    || !args[0].equals(2)
+                    || args[0].equals(1)
                     || !(args[1] instanceof Query.Reported query)) {
                 return method.invoke(client, args);
             }

@@ -173,6 +173,19 @@ class ProvedHoursTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A skipped number that no node took may be a report's",
+            withExceptions = AssertionError.class)
+    void soIsAFirstLogonThatFailsAndIsTriedAgain() {
+        ModelVenue venue = declare(SESSION, true, NONE);
+        SimulatedNode deaf = cluster.start("c1", venue.session, new SimulatedNode.Disk(venue.session));
+        deaf.kill();
+        venue.beginLogon(deaf, true);
+        logOn(venue, "a1");
+        assertQuietAndExact();
+    }
+
+    @Test
     void anAbsenceEndsByItselfIfTheSequenceGoesOn() {
         ModelVenue venue = queueAReportAfterALogout(true, ALWAYS);
         time.pass(A_WHILE);

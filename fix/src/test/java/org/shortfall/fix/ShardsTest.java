@@ -2,6 +2,7 @@ package org.shortfall.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -67,6 +68,15 @@ class ShardsTest {
 
     @Test
     void aBustForAShardThatIsDownHoldsUpNoFillForAnother(@TempDir Path folder) throws Exception {
+        assertHoldsUpNoOtherShard(folder, "150=H|19=1", 0);
+    }
+
+    @Test
+    void norDoesAFillForIt(@TempDir Path folder) throws Exception {
+        assertHoldsUpNoOtherShard(folder, "150=F", 2);
+    }
+
+    private static void assertHoldsUpNoOtherShard(Path folder, String event, int fillsLeft) throws Exception {
         try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION), 2);
                 RawVenue venue = new RawVenue(cluster, SESSION, 1, "")) {
             String up = accountOf(cluster, 1);
@@ -75,13 +85,18 @@ class ShardsTest {
             venue.awaitSaved(3);
             List<String> returning = List.of("a2", "b2", "c2");
             returning.forEach(name -> cluster.nodes.remove(name).close());
-            venue.send(4, "8", RawVenue.fill(down, "2").replace("150=F", "150=H|19=1"));
+            venue.send(4, "8", RawVenue.fill(down, "2").replace("150=F", event));
             venue.send(5, "8", RawVenue.fill(up, "3"));
             FixCluster.await(() -> cluster.margin(up).equity().signum() > 0);
+            BigDecimal gain = cluster.margin(up).equity();
+            // The first fill may have shared a batch with the report that waits. This one can't.
+            venue.send(6, "8", RawVenue.fill(up, "4"));
+            FixCluster.await(() -> cluster.margin(up).equity().compareTo(gain) > 0);
 
             returning.forEach(name -> cluster.nodes.put(name, Node.start(cluster.folder, name)));
-            venue.awaitSaved(6);
-            assertThat(cluster.margin(down).equity()).isZero();
+            venue.awaitSaved(7);
+            assertThat(cluster.margin(down).equity())
+                    .isEqualByComparingTo(gain.multiply(BigDecimal.valueOf(fillsLeft)));
         }
     }
 

@@ -6,6 +6,7 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,6 +34,10 @@ final class BustedLegs {
             return name.isEmpty()
                     || directory.symbolOf(name).equals(directory.symbolOf(traded))
                     || Roots.isRootOf(name, directory.find(name) != null, traded, directory.find(traded));
+        }
+
+        boolean statesOtherFiguresThan(Execution leg) {
+            return (size.signum() != 0 && !size.equals(leg.exactSize())) || (price != 0 && price != leg.price());
         }
     }
 
@@ -72,15 +77,24 @@ final class BustedLegs {
         return stated.containsAll(booked) ? List.of() : stated;
     }
 
-    /** For a bust whose legs can't be read as fills. They may then be in any order. */
+    /** For a bust whose legs can't be read as fills. They may then be in any order, so a root takes the leg that no name does. */
     private static List<Busted> ofNamed(List<Named> named, List<Execution> standing, List<Busted> byLots) {
         List<Busted> stated =
                 new ArrayList<>(byLots.isEmpty() ? Collections.nCopies(standing.size(), NOTHING) : byLots);
         BitSet taken = new BitSet();
-        for (Named leg : named) {
+        List<Named> narrowestFirst = named.stream()
+                .sorted(Comparator.comparingLong(
+                        leg -> standing.stream().filter(leg::fits).count()))
+                .toList();
+        // A bust that repeats a corrected spread's first figures must keep its order, since those show nothing here.
+        boolean statesWhatStands = named.stream()
+                .allMatch(
+                        leg -> standing.stream().anyMatch(each -> leg.fits(each) && !leg.statesOtherFiguresThan(each)));
+        for (Named leg : narrowestFirst) {
             int place = IntStream.range(0, standing.size())
                     .filter(i -> !taken.get(i) && leg.fits(standing.get(i)))
-                    .findFirst()
+                    .boxed()
+                    .min(Comparator.comparing(i -> statesWhatStands && leg.statesOtherFiguresThan(standing.get(i))))
                     .orElseThrow(() -> new InvalidInputException(
                             "the bust names " + leg.name + ", and its spread has no such leg"));
             taken.set(place);
