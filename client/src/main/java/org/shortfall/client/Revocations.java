@@ -56,6 +56,19 @@ public final class Revocations {
         return cleared;
     }
 
+    /** Whether no shard's leader has answered of late. They are then asked again, so that the first to return is noticed. */
+    public boolean isEveryLeaderSilent(String apiToken) {
+        int shards = anySite.cluster().shardCount();
+        if (!IntStream.rangeClosed(1, shards).allMatch(shard -> silenceOf(shard).hasLasted(System.nanoTime()))) {
+            return false;
+        }
+        Query.Revoked query = new Query.Revoked(IssueToken.hashOf(apiToken));
+        for (int shard = 1; shard <= shards; shard++) {
+            var _ = ask(shard, query, Consistency.CONFIRMED, true, _ -> {});
+        }
+        return true;
+    }
+
     /**
      * Completes once the shard need no longer be waited for. One that has long been silent would otherwise delay every message of
      * a feed, and so make the other shards stale.

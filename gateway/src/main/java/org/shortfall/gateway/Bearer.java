@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Revocations;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Grant;
@@ -14,6 +15,9 @@ import org.shortfall.model.Role;
 final class Bearer {
     /** A leader that can be reached answers well within this. */
     private static final long LEADER_WAIT_MS = 2000;
+
+    /** Longer than {@link Revocations} waits for a silent shard, and short enough that it recalls the silence at the next message. */
+    private static final long FEED_WAIT_MS = 1500;
 
     private final String apiToken;
     private final Role needed;
@@ -74,23 +78,29 @@ final class Bearer {
     }
 
     private CompletableFuture<?> askShards() {
+        Grant.Refusal own = grant.get().withoutLapse().refusalOf(needed);
+        if (own != null && revocations.isEveryLeaderSilent(apiToken)) {
+            // A handler may post to the sites in turn, so a wait here would make the others stale.
+            return CompletableFuture.failedFuture(HttpFailure.of(own));
+        }
         // A node that is cut off must go on saying so in its metrics and its status.
         boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyNodes;
         CompletableFuture<Boolean> cleared = revocations.isCleared(apiToken, needed != Role.READ || hasLapsed);
-        return (hasLapsed && needed == Role.READ ? orLapsed(cleared) : orRefused(cleared)).thenAccept(isCleared -> {
-            if (!isCleared) {
-                throw HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal()));
-            }
-        });
+        return (hasLapsed && needed == Role.READ ? orLapsed(cleared) : orRefused(cleared, own))
+                .thenAccept(isCleared -> {
+                    if (!isCleared) {
+                        throw HttpFailure.of(Objects.requireNonNull(Grant.REVOKED.refusal()));
+                    }
+                });
     }
 
     /** If this node would refuse the call on its own word, that refusal stands unless a leader answers soon. */
-    private CompletableFuture<Boolean> orRefused(CompletableFuture<Boolean> cleared) {
-        Grant.Refusal own = grant.get().withoutLapse().refusalOf(needed);
+    private static CompletableFuture<Boolean> orRefused(
+            CompletableFuture<Boolean> cleared, Grant.@Nullable Refusal own) {
         if (own == null) {
             return cleared;
         }
-        return cleared.orTimeout(LEADER_WAIT_MS, TimeUnit.MILLISECONDS).exceptionally(_ -> {
+        return cleared.orTimeout(FEED_WAIT_MS, TimeUnit.MILLISECONDS).exceptionally(_ -> {
             throw HttpFailure.of(own);
         });
     }

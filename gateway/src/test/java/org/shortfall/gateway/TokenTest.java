@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -47,6 +47,7 @@ import org.shortfall.provision.Growth;
 @Tag("network")
 class TokenTest {
     private static final String READ = "/v1/shortfalls";
+    private static final String UNDECIDED = "can't tell whether the API token is revoked";
 
     @TempDir
     static Path folder;
@@ -383,16 +384,49 @@ class TokenTest {
         try (ShortfallClient node = ShortfallClient.open(
                 ClientOptions.ofNode(cluster.folder, cluster.folder.config().node("c1")))) {
             for (Grant.Knowledge knowledge : List.of(Grant.Knowledge.BEHIND, Grant.Knowledge.LAPSED)) {
-                Access cutOff = _ -> () -> new Grant(Set.of(Role.PRICES), knowledge);
-                Function<String, CompletableFuture<HttpReply>> publish =
-                        secret -> new Bearer(secret, Role.PRICES, false, false, cutOff, new Revocations(node))
-                                .whenAllowed(() -> CompletableFuture.completedFuture(
-                                        HttpReply.ok(Json.object("status", "accepted"))));
-
-                assertThat(publish.apply(kept).join()).isNotNull();
-                assertThatThrownBy(publish.apply(revoked)::join).hasMessageContaining("unknown or revoked");
+                Revocations revocations = new Revocations(node);
+                assertThat(decided(kept, knowledge, revocations)).isEqualTo("accepted");
+                assertThat(decided(revoked, knowledge, revocations)).contains("unknown or revoked");
             }
         }
+    }
+
+    /** A handler may post to the sites in turn, so a wait at one would make the others stale. */
+    @Test
+    void aNodeThatHearsNoLeaderComesToRefuseAFeedWithoutWaiting() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("no leader"), 1, false);
+                ShortfallClient node = ShortfallClient.open(
+                        ClientOptions.ofNode(own.folder, own.folder.config().node("c1")))) {
+            own.stopNode("a1");
+            own.stopNode("b1");
+            Revocations revocations = new Revocations(node);
+            String secret = IssueToken.newSecret();
+            HttpCluster.await(() -> publish(secret, Grant.Knowledge.BEHIND, revocations)
+                    .getNow("waiting")
+                    .contains(UNDECIDED));
+
+            own.startNode("a1");
+            own.startNode("b1");
+            assertThat(decided(secret, Grant.Knowledge.BEHIND, revocations)).isEqualTo("accepted");
+        }
+    }
+
+    /** Sends again for as long as no leader answers in time. */
+    private static String decided(String secret, Grant.Knowledge knowledge, Revocations revocations) throws Exception {
+        AtomicReference<String> outcome = new AtomicReference<>("");
+        HttpCluster.await(() -> {
+            outcome.set(publish(secret, knowledge, revocations).join());
+            return !outcome.toString().contains(UNDECIDED);
+        });
+        return outcome.toString();
+    }
+
+    private static CompletableFuture<String> publish(
+            String secret, Grant.Knowledge knowledge, Revocations revocations) {
+        Access cutOff = _ -> () -> new Grant(Set.of(Role.PRICES), knowledge);
+        return new Bearer(secret, Role.PRICES, false, false, cutOff, revocations)
+                .whenAllowed(() -> CompletableFuture.completedFuture(HttpReply.ok(Json.object("status", "accepted"))))
+                .handle((_, failure) -> failure == null ? "accepted" : failure.toString());
     }
 
     private static String issueForFeeds(String name) throws Exception {
