@@ -10,4 +10,4 @@
 - **Open:** We ran the finder's command again on 410b0acc, on 32 idle cores: `check --scale 1 --seconds 120 --seed 7105 --faults KILL,PAUSE,PARTITION`. It reported no broken promise through nine faults, but had not ended
   five minutes after the last, when we stopped it. We did not measure the rate, so we don't know whether the backlog or the final recomputation took that time.
   A third run, on 10be2c9c and on cores that other work kept full, was still draining nearly three minutes after its load ended, at 67,000 positions a second. No fill was on the slow path in the leader's profile.
-  Over half of its ledger thread went to probing the ExecID filters, and a fifth to snapshots. `check` makes nodes take a snapshot every 256 KiB of journal, and by our reading that also cuts index segments to a 32nd of their size. We have not separated that from the busy machine.
+  Over half of its ledger thread went to probing the ExecID filters, and a fifth to snapshots. `check` makes nodes take a snapshot every 256 KiB of journal, and by our reading that also cuts index segments to a 256th of their size. We have not separated that from the busy machine.
