@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -410,9 +409,6 @@ class CutOffTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A dismissed undated_opening is not raised again by a later statement",
-            withExceptions = AssertionError.class)
     void soItIsAfterADismissalThatAnsweredForAnEarlierCutOff() {
         open("A", EARLIER_NS);
         desk.send(new UnknownTime("A", 0, LATER_NS));

@@ -408,6 +408,10 @@ public final class UndatedOpenings {
         boolean isUnsure = of(account).untimed.spans(closed.tradesNs());
         if (isUnsure && hadBreaks) {
             doubt(account, closed.tradesNs());
+            if (state.versions.has(RuleChange.REASONS_HOLD_WHOLE_INPUTS)) {
+                // A dismissal answers only for the statements before it.
+                state.doubts.raise(account, DOUBT);
+            }
         } else if (!isUnsure && closed.cashNs() == closed.tradesNs()) {
             endDoubt(account);
         }
