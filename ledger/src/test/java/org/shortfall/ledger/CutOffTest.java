@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -201,6 +202,32 @@ class CutOffTest {
 
         desk.fill("A", "X", 1, "60", 140);
         assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A dismissal silences later doubts too", withExceptions = AssertionError.class)
+    void aCutOffThatMayCoverAnInputWithNoTimeIsFlaggedAfterADismissal() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 150);
+        desk.send(new Dismissal("A", position(), "ann", "it is not in the opening"));
+        desk.send(new UnknownTime("A", 0, 200 * SECOND));
+
+        desk.send(CutOff.ofOpening("A", CUT_OFF_NS));
+
+        assertThat(causes("A")).contains(UNDATED_OPENING);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A dismissal silences later doubts too", withExceptions = AssertionError.class)
+    void aPositionWithNoCutOffAfterASplitIsFlaggedAfterADismissal() {
+        open("A", EARLIER_NS);
+        desk.send(new UnknownTime("A", 0, LATER_NS));
+        desk.send(new Dismissal("A", position(), "ann", "it is not in the opening"));
+        desk.send(new Split("s", 1, "Y", 2, 1, LATER_NS, 200 * SECOND));
+
+        desk.rig.apply(UnknownTime.ofPositions("A"), new OpeningPosition("A", "", "Y", 200));
+
+        assertThat(causes("A")).contains(UNDATED_OPENING);
     }
 
     @Test
