@@ -5,4 +5,5 @@
 - **Cause:** The mark came from the present state, and not from the replayed one.
 - **Fix:** The replay says whether a recovery was open at the position, or at either end of a span.
 - **Test:** `DisasterIT`.
-- **Cost:** None. A `why` or `activity` that a forked shard passes to its parent has only the child's envelope, and so lacks the mark for an end before the fork.
+- **Second fix:** A `why` or `activity` that a forked shard passed to its parent had only the child's envelope, and so still lacked the mark. The child now marks its reply if any part of the answer was marked. A script showed that, and `WitnessesIT` has taken its place.
+- **Cost:** None.

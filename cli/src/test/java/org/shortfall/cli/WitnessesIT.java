@@ -127,6 +127,7 @@ class WitnessesIT {
             assertThat(cluster.exported("a")).isEqualTo(saved);
             assertThat(cluster.output("get", "A0", "--json")).contains("recovered");
             assertThat(cluster.run("reshard", "--shards", 2).err()).contains("recovery is still open");
+            long open = numberIn(cluster, "A0", "position");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "nothing was lost");
 
             cluster.output("reshard", "--shards", 2);
@@ -136,8 +137,37 @@ class WitnessesIT {
                         .doesNotContain("recovered");
             }
             assertThat(cluster.exported("b")).containsExactlyInAnyOrderElementsOf(saved);
+            assertMovedAccountRemembersRecovery(cluster, open);
             assertThat(cluster.output("status")).containsPattern("c2-w2 +c +2 +witness[- ]+voting");
         }
+    }
+
+    private static void assertMovedAccountRemembersRecovery(UpCluster cluster, long open) throws Exception {
+        int account = 0;
+        while (numberIn(cluster, "A" + account, "shard") != 2) {
+            account++;
+        }
+        String moved = "A" + account;
+        long now = numberIn(cluster, moved, "position");
+        for (String command : List.of("why", "activity")) {
+            assertThat(explain(cluster, command, moved, open, open)).contains("recovered");
+            assertThat(explain(cluster, command, moved, open, now)).contains("recovered");
+            assertThat(explain(cluster, command, moved, now, now)).doesNotContain("recovered");
+        }
+    }
+
+    /** A node refuses a position until its files show that as committed. */
+    private static String explain(UpCluster cluster, String command, String account, long from, long to)
+            throws Exception {
+        return Shell.await(
+                        "a replay up to " + to,
+                        () -> cluster.run(command, account, "--from", from, "--to", to),
+                        result -> !result.out().isBlank())
+                .out();
+    }
+
+    private static long numberIn(UpCluster cluster, String account, String field) throws Exception {
+        return cluster.json("get", account).get(field).asLong();
     }
 
     private static void openBook(UpCluster cluster) throws IOException {

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
-import org.shortfall.client.Seen;
 import org.shortfall.client.ShardSender;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
@@ -15,6 +14,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
@@ -74,10 +74,12 @@ final class ClusterLinks implements AutoCloseable {
                         .thatForked(node.shard())
                         .ifPresent(birth -> opened.keep(
                                 new ParentWatch(sender.client(), node, birth, replica.forks(), fetchFromParent)));
-                replica.forks().reachOtherShardsBy((shard, query) -> ask(sender.client(), shard, query));
+                replica.forks()
+                        .reachOtherShardsBy(
+                                (shard, query, onRecovery) -> ask(sender.client(), shard, query, onRecovery));
                 replica.forks()
                         .readParentsHistoryBy((shard, query) ->
-                                ask(sender.client(), shard, query).join());
+                                ask(sender.client(), shard, query, () -> {}).join());
             }
             Access access =
                     Access.of(cluster.nodeCredentials(), replica::grantOf).withNodesOf(cluster);
@@ -108,9 +110,15 @@ final class ClusterLinks implements AutoCloseable {
     }
 
     /** The client has tried every node of that shard, so a failure that may pass is not sent on to this shard's other nodes. */
-    private static <R> CompletableFuture<R> ask(ShortfallClient client, int shard, Query<R> query) {
+    private static <R> CompletableFuture<R> ask(
+            ShortfallClient client, int shard, Query<R> query, Runnable onRecovery) {
         return client.query(shard, query, Consistency.CONFIRMED)
-                .thenApply(Seen::value)
+                .thenApply(seen -> {
+                    if (seen.behind().values().stream().anyMatch(why -> why.cause() == Reason.Cause.RECOVERED)) {
+                        onRecovery.run();
+                    }
+                    return seen.value();
+                })
                 .exceptionally(failure -> {
                     Failure.Cause cause = ShortfallException.is(ShortfallException.Reason.NOT_FOUND, failure)
                             ? Failure.Cause.NOT_FOUND

@@ -45,6 +45,12 @@ public final class Forks {
     /** Explains the rest of a span from this shard's files. The first half is empty if the account was opened after the fork. */
     public interface CarryOn extends BiFunction<Query.Why, Optional<Movement>, CompletableFuture<Object>> {}
 
+    /** Puts a query to a shard. */
+    public interface OtherShards {
+        /** Runs {@code onRecovery} before giving a result that is marked as lacking what a recovery lost. */
+        CompletableFuture<?> ask(int shard, Query<?> query, Runnable onRecovery);
+    }
+
     /** How far another shard has come. */
     private enum Stage {
         SILENT,
@@ -65,7 +71,7 @@ public final class Forks {
     private final Stages stages;
     private volatile @Nullable Fork wanted;
     private volatile List<Fork> tables = List.of();
-    private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
+    private volatile OtherShards otherShards = (shard, _, _) ->
             CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
     private volatile BiFunction<Integer, Query<?>, Object> parentsHistory = (shard, _) -> {
         throw new StorageException("there is no way to shard " + shard);
@@ -108,8 +114,8 @@ public final class Forks {
         wanted = table;
     }
 
-    /** {@code ask} puts a query to a shard. Safe on any thread. */
-    public void reachOtherShardsBy(BiFunction<Integer, Query<?>, CompletableFuture<?>> ask) {
+    /** Safe on any thread. */
+    public void reachOtherShardsBy(OtherShards ask) {
         otherShards = ask;
     }
 
@@ -265,10 +271,12 @@ public final class Forks {
     /** A child has no history from before its fork, so the parent answers for those positions. Says whether it will.
      *
      * @param carryOn takes an explanation from the fork to the end of its span
+     * @param onRecovery runs before the reply, if a recovery was open in a part of the answer
      */
-    public boolean passesToParent(Query<?> query, Ledger ledger, CarryOn carryOn, Reply<Object> reply) {
+    public boolean passesToParent(
+            Query<?> query, Ledger ledger, CarryOn carryOn, Runnable onRecovery, Reply<Object> reply) {
         Ownership.Origin origin = ledger.ownership().origin();
-        CompletableFuture<?> passed = origin == null ? null : pass(query, origin, ledger, carryOn);
+        CompletableFuture<?> passed = origin == null ? null : pass(query, origin, ledger, carryOn, onRecovery);
         if (origin == null || passed == null) {
             return false;
         }
@@ -329,7 +337,7 @@ public final class Forks {
 
     /** A span across the fork is asked in two halves. Null if the query is all about this shard's own history. */
     private @Nullable CompletableFuture<?> pass(
-            Query<?> query, Ownership.Origin origin, Ledger ledger, CarryOn carryOn) {
+            Query<?> query, Ownership.Origin origin, Ledger ledger, CarryOn carryOn, Runnable onRecovery) {
         int shard = ledger.applied().shard();
         long fork = origin.position();
         int parent = origin.parent();
@@ -343,7 +351,8 @@ public final class Forks {
                                         account,
                                         from,
                                         fork,
-                                        ledger.version().has(Version.V7) && !progress.mayHaveOldNodes()))
+                                        ledger.version().has(Version.V7) && !progress.mayHaveOldNodes()),
+                                onRecovery)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(failure -> QueryException.isNoSuchAccount(failure)
                                 ? CompletableFuture.completedFuture(Optional.empty())
@@ -352,10 +361,10 @@ public final class Forks {
             case Query.ActivityOf(String account, long from, long to, int limit)
             when from < fork && fork < to ->
                 joined(
-                        ask(parent, new Query.ActivityOf(account, from, fork, limit)),
-                        ask(shard, new Query.ActivityOf(account, fork, to, limit)),
+                        ask(parent, new Query.ActivityOf(account, from, fork, limit), onRecovery),
+                        ask(shard, new Query.ActivityOf(account, fork, to, limit), onRecovery),
                         (first, second) -> first.followedBy(second, limit));
-            default -> lastPositionOf(query) <= fork ? ask(parent, query) : null;
+            default -> lastPositionOf(query) <= fork ? ask(parent, query, onRecovery) : null;
         };
     }
 
@@ -368,7 +377,11 @@ public final class Forks {
     }
 
     private <R> CompletableFuture<R> ask(int shard, Query<R> query) {
-        return otherShards.apply(shard, query).thenApply(query.resultType()::cast);
+        return ask(shard, query, () -> {});
+    }
+
+    private <R> CompletableFuture<R> ask(int shard, Query<R> query, Runnable onRecovery) {
+        return otherShards.ask(shard, query, onRecovery).thenApply(query.resultType()::cast);
     }
 
     private static long lastPositionOf(Query<?> query) {

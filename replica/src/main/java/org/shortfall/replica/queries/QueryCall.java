@@ -129,7 +129,11 @@ final class QueryCall {
         wasRecovering = true;
     }
 
-    /** The answer has its own mark of a recovery, since a forked shard passes it on in another envelope. */
+    boolean wasRecovering() {
+        return wasRecovering;
+    }
+
+    /** The answer has its own mark of a recovery, since it may be shown without its envelope. */
     Answer pastAnswer(TaggedValuation value) {
         return Answer.ofThePast(value.account(), value.margin(), value.tag())
                 .staleFor(
