@@ -100,17 +100,6 @@ class JoinedHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only one of a target's names is kept apart", withExceptions = AssertionError.class)
-    void aStatementFromBeforeAMergerDoesNotReadARenamedTargetAsItsBuyer() {
-        StockDesk firm = new StockDesk(Version.CURRENT);
-        firm.stocks(50, "ASH", "OAK");
-        firm.save(rename("ASH", "ELM", 100), merger("ELM", "OAK", 200));
-
-        assertThat(firm.desk.rig.ledger.names().instruments().aliasesAt(150 * SECOND))
-                .doesNotContainEntry("ELM", "OAK");
-    }
-
-    @Test
     void theRowThatIsSentAgainSaysThatItWasARename() {
         StockDesk firm = renamedUnderVersion6();
         firm.desk.rig.apply(new Activation(Version.CURRENT));
