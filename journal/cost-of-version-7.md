@@ -25,7 +25,7 @@ One run of the new code fell behind while its host kept the cores waiting far lo
 | 2925636e | 398,369 | 2,998 | 87 | 627 | 233 | 0.078% | 45 |
 | 410b0acc | 399,716 | 2,704 | 72 | 164 | 171 | 0 | 30 |
 
-FIX has not been compared. Nor have two costs that this case does not meet: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, and the test for early exercise where an underlying states rates.
+We have not timed two costs that no case meets: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, and the test for early exercise where an underlying states rates.
 
 ## Numbered fills and the crash
 
@@ -40,3 +40,16 @@ The table has medians and ranges. The host disturbed two of the later commit's p
 | Crash | 7e750aed | 2,302 (2,264 to 2,377) | 70.2 (68.3 to 73.4) | 63 (56 to 99) |
 
 An epoch at the peak costs about 2% more. No other cost in CPU shows.
+
+## FIX
+
+We ran `bench --scale 1 --seconds 30 --via fix` with 2925636e and d485ab10 in turn. No run had a wrong answer, and no cost shows. Fills waited for seconds with both commits.
+
+| Commit | Fills a second | CPU for a fill, ns | CPU for an epoch, ms | Fill p99, s | Cores waited, s |
+|---|---|---|---|---|---|
+| 2925636e | 209,264 | 4,109 | 89 | 34.9 | 307 |
+| d485ab10 | 417,732 | 2,929 | 75 | 12.9 | 51 |
+| 2925636e | 371,455 | 3,110 | 77 | 11.6 | 93 |
+| d485ab10 | 374,604 | 3,106 | 78 | 10.4 | 58 |
+| 2925636e | 396,161 | 3,045 | 80 | 7.8 | 25 |
+| d485ab10 | 398,614 | 2,923 | 76 | 4.9 | 9 |

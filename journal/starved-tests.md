@@ -49,3 +49,8 @@ The benchmark's venue had used number 1 for a Logon of which the cluster had no 
 The venue now uses a number only once its Logon is written. That covers a node that dies or hangs up before the TLS handshake ends. Against a server that reset the first connection, the next Logon had number 2 before the change, and has 1 now.
 
 A first Logon that is written and never answered can still fail the test. We did not make the venue begin at 1 again then. By a model's reading, if the node saved that Logon and died, a second number 1 opens `reset-COMPID`, where number 2 is accounted for. The venue can't tell the two cases apart.
+
+## A child asked a parent's node that lacked the history
+
+`ForkFilesIT.aParentThatLostTheirSharedPastDoesNotAnswerForIt` failed once in CI. After the parent's recovery only c1 has the early history, and c2 asked a1, which rightly refused. We infer that c2 had not yet reconnected to c1.
+The test now asks again after that one refusal, and requires the same answer.

@@ -245,8 +245,13 @@ class ForkFilesIT {
         Shell.Result refused = cluster.run("get", moved, "--at", lost);
         assertThat(refused.exitCode()).isNotZero();
         assertThat(refused.toString()).contains("a recovery of shard 1 lost positions");
-        assertThat(cluster.output("get", moved, "--at", ACCOUNTS + 1, "--site", "c"))
-                .contains("100.00");
+        // Only c1 has that history, and c2 asks another site's node until it has reconnected to c1.
+        Shell.Result shared = Shell.await(
+                "c2 to ask c1",
+                () -> cluster.run("get", moved, "--at", ACCOUNTS + 1, "--site", "c"),
+                result -> !result.err().matches("(?s).*says: [ab]1 caught up from a peer's snapshot.*"));
+        assertThat(shared.exitCode()).as(shared.err()).isZero();
+        assertThat(shared.out()).contains("100.00");
     }
 
     @Test
