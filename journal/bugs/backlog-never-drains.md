@@ -11,3 +11,4 @@
   five minutes after the last, when we stopped it. We did not measure the rate, so we don't know whether the backlog or the final recomputation took that time.
   A third run, on 10be2c9c and on cores that other work kept full, was still draining nearly three minutes after its load ended, at 67,000 positions a second. No fill was on the slow path in the leader's profile.
   Over half of its ledger thread went to probing the ExecID filters, and a fifth to snapshots. `check` makes nodes take a snapshot every 256 KiB of journal, and by our reading that also cuts index segments to a 256th of their size. We have not separated that from the busy machine.
+  A fourth run, on d485ab10 with the default size of snapshots and a build beside it, broke Heals at its third fault: 60 s after a kill, site a still gave no acknowledgement or fresh answer. We kept no logs, and have not traced it.
