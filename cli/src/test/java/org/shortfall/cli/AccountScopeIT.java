@@ -97,7 +97,7 @@ class AccountScopeIT {
             checkEverything();
 
             cluster.up();
-            cluster.output("reshard", "--shards", 2);
+            cluster.reshard(2);
             cluster.up();
             checkEverything();
             assertThat(IntStream.range(0, ACCOUNTS).map(i -> folder.config().shardOf("BIRCH" + i)))

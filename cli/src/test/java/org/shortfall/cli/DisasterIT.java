@@ -43,9 +43,8 @@ class DisasterIT {
             });
             Shell.await("some fills", () -> acknowledged.get() >= 3);
             int before = acknowledged.get();
-            cluster.output("get", "A", "--site", "c");
             Path backup = scratch.resolve("backup");
-            cluster.output("backup", "c1", backup);
+            cluster.backup("c1", backup);
             assertThat(cluster.run("backup", "c1", backup).err()).contains("is not empty");
             int after = acknowledged.get();
             Shell.await("later fills", () -> acknowledged.get() > after + 1);
@@ -112,9 +111,8 @@ class DisasterIT {
                     names.stream().filter(name -> config.shardOf(name) == 2).toList();
             cluster.load("instruments", "instrument,kind,price,feed\nACME,stock,10,manual");
             cluster.load("accounts", "account,cash\n" + String.join(",0\n", names) + ",0");
-            cluster.output("get", second.get(0), "--site", "c");
             Path backup = scratch.resolve("backup");
-            cluster.output("backup", "c2", backup);
+            cluster.backup("c2", backup);
             fill(cluster, second.get(0), 0, 10_000);
             // Only the fill index has the oldest of these.
             fill(cluster, first, 10_000, 290_000);

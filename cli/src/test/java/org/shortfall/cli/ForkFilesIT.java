@@ -168,7 +168,7 @@ class ForkFilesIT {
         List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
         both.forEach(this::start);
         awaitReady(both);
-        cluster.output("reshard", "--shards", 3);
+        cluster.reshard(3);
         both.forEach(this::stop);
         List<String> later = List.of("a2", "b2", "c2", "a3", "b3", "c3");
         PARENT.forEach(this::start);
@@ -196,12 +196,12 @@ class ForkFilesIT {
 
     @Test
     void itForksAgainAShardOfTheFirstReshardThatIsLostToo() throws Exception {
-        cluster.output("backup", "c1", scratch.resolve("backup"));
+        cluster.backup("c1", scratch.resolve("backup"));
         reshardWhileStopped();
         List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
         both.forEach(this::start);
         awaitReady(both);
-        cluster.output("reshard", "--shards", 3);
+        cluster.reshard(3);
         List<String> third = List.of("a3", "b3", "c3");
         both.forEach(this::stop);
         both.forEach(this::start);
@@ -224,9 +224,8 @@ class ForkFilesIT {
 
     @Test
     void aParentThatLostTheirSharedPastDoesNotAnswerForIt() throws Exception {
-        long kept = openAccounts("B", 10);
-        Shell.await("the backup's node", () -> status("c1").position() >= kept);
-        cluster.output("backup", "c1", scratch.resolve("backup"));
+        openAccounts("B", 10);
+        cluster.backup("c1", scratch.resolve("backup"));
         long lost = openAccounts("C", 10);
         reshardWhileStopped();
         List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
@@ -310,7 +309,7 @@ class ForkFilesIT {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoNodesThatAreInstalledAgainDoNotBeginTheirShardAnew(boolean isParentRecovered) throws Exception {
-        cluster.output("backup", "c1", scratch.resolve("backup"));
+        cluster.backup("c1", scratch.resolve("backup"));
         reshardWhileStopped();
         List<String> lost = List.of("a2", "b2");
         for (String node : lost) {
@@ -347,7 +346,7 @@ class ForkFilesIT {
 
     @Test
     void aNodeThatComesLateWhileItsPeersAreDownDoesNotTakeItsParentsSecondFork() throws Exception {
-        cluster.output("backup", "c1", scratch.resolve("backup"));
+        cluster.backup("c1", scratch.resolve("backup"));
         openAccounts("B", 10);
         reshardWhileStopped();
         List<String> early = List.of("a2", "b2");
@@ -367,11 +366,11 @@ class ForkFilesIT {
 
     @Test
     void aReshardWaitsUntilARecoveryIsDismissed() throws Exception {
-        cluster.output("backup", "c1", scratch.resolve("backup"));
+        cluster.backup("c1", scratch.resolve("backup"));
         recoverParent();
         Shell.await("the recovery's mark", () -> status("c1").explanation().contains("recovered"));
 
-        assertThat(cluster.run("reshard", "--shards", 2).err()).contains("dismiss --gap recovery");
+        assertThat(cluster.tryReshard(2).err()).contains("dismiss --gap recovery");
     }
 
     /** All three of the parent's disks are lost, and it goes on from the backup. */

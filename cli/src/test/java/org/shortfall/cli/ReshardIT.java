@@ -69,7 +69,7 @@ class ReshardIT {
             CompletableFuture<Integer> rounds = CompletableFuture.supplyAsync(this::trade);
 
             Path handedOut = scratch.resolve("b2 as it was handed out");
-            assertThat(cluster.output("reshard", "--shards", 2)).contains("Start a2, b2, c2");
+            assertThat(cluster.reshard(2)).contains("Start a2, b2, c2");
             assertThat(new ProcessBuilder("cp", "-r", cluster.data("b2").toString(), handedOut.toString())
                             .start()
                             .waitFor())
@@ -95,6 +95,7 @@ class ReshardIT {
                             Locale.ROOT, "A%d,%d.00,%.2f,%.2f,%.2f", i, each, 2.5 * each, -1.5 * each, 1.5 * each))
                     .toList();
             assertThat(cluster.exported("c")).containsExactlyInAnyOrderElementsOf(expected);
+            cluster.awaitFiles("b1", "b2");
             assertThat(Stream.of("b1", "b2")
                             .flatMap(node -> UpCluster.money(Shell.output("recompute", cluster.data(node))).stream()))
                     .containsExactlyInAnyOrderElementsOf(expected);

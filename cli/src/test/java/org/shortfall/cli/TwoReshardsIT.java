@@ -26,10 +26,7 @@ class TwoReshardsIT {
                             .mapToObj(i -> "A" + i + ",100")
                             .collect(Collectors.joining("\n", "account,cash\n", "")));
             for (int shards : new int[] {2, 3}) {
-                Shell.await(
-                        "every node, which a reshard needs",
-                        () -> cluster.run("reshard", "--shards", shards),
-                        result -> result.exitCode() == 0);
+                cluster.reshard(shards);
                 cluster.up();
             }
             for (String site : UpCluster.SITES) {

@@ -17,6 +17,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.NodeReport;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Topologies;
 
 /** A loopback cluster made by {@code init} and run by {@code up}. Closing it kills every process that it started. */
@@ -31,6 +36,7 @@ final class UpCluster implements AutoCloseable {
     private final List<ProcessHandle> processes = new ArrayList<>();
     private final Map<String, Long> pids = new HashMap<>();
     private Process up;
+    private int ups;
 
     UpCluster(Path scratch, int shards) {
         this(scratch, scratch.resolve("a cluster"), shards);
@@ -49,16 +55,70 @@ final class UpCluster implements AutoCloseable {
         awaitUp();
     }
 
-    /** Starts the nodes that are not running. */
+    /** Starts the nodes that are not running. Each {@code up} has its own log, since an earlier one may still be writing. */
     void startUp(String... options) throws IOException {
-        up = start("up.log", followedBy(new Object[] {"up"}, (Object[]) options));
+        up = start("up-" + ++ups + ".log", followedBy(new Object[] {"up"}, (Object[]) options));
     }
 
+    /** {@code up} says "ready" once every node serves, but a test may go on to kill one, so their votes must count too. */
     void awaitUp() throws Exception {
         Shell.await("the cluster", () -> !up.isAlive() || upLog().contains("is ready"));
         up.children().forEach(processes::add);
         notePids();
         assertThat(upLog()).contains("is ready");
+        Shell.await(
+                "every node's vote to count",
+                this::reports,
+                reports -> reports.stream()
+                        .allMatch(report -> report.isUp() && report.status().verified()));
+    }
+
+    List<NodeReport> reports() {
+        try (ShortfallClient client = ClientOption.connect(ClusterFolder.open(path))) {
+            return client.status().join();
+        }
+    }
+
+    /**
+     * Runs {@code reshard} until it finds every node serving, and returns whatever else it says. A node does not serve during an
+     * election or after a stall of 250 ms, which a starved machine brings at any time, so no earlier look at the nodes would do.
+     */
+    Shell.Result tryReshard(int to) throws Exception {
+        return Shell.await(
+                "every node to serve",
+                () -> run("reshard", "--shards", to),
+                result -> !result.err().contains("every node must be serving"));
+    }
+
+    String reshard(int to) throws Exception {
+        Shell.Result result = tryReshard(to);
+        assertThat(result.exitCode()).as(result.err()).isZero();
+        return result.out();
+    }
+
+    /** Waits until these nodes' files show all that is saved by now. An acknowledgement needs only two disks of the three. */
+    void awaitFiles(String... nodes) throws Exception {
+        ClusterFolder folder = ClusterFolder.open(path);
+        try (ShortfallClient client = ClientOption.connect(folder)) {
+            for (String node : nodes) {
+                long position = client.query(
+                                folder.config().node(node).shard(), new Query.Export(), Consistency.CONFIRMED)
+                        .join()
+                        .value()
+                        .tag()
+                        .position();
+                Shell.await(
+                        "position " + position + " in the files of " + node,
+                        () -> Shell.run("recompute", data(node), "--position", position),
+                        result -> result.exitCode() == 0);
+            }
+        }
+    }
+
+    /** The copy has all that is saved by now. */
+    void backup(String node, Path target) throws Exception {
+        awaitFiles(node);
+        output("backup", node, target);
     }
 
     /** Stops {@code up}, which must take its nodes with it. */
@@ -93,7 +153,7 @@ final class UpCluster implements AutoCloseable {
         return ProcessHandle.of(pids.get(node)).orElseThrow();
     }
 
-    /** Each {@code up} replaces the log, and names only the nodes that it started. */
+    /** Each {@code up} names only the nodes that it started. */
     private void notePids() throws IOException {
         Pattern.compile("(\\S+) +pid ([0-9]+)")
                 .matcher(upLog())
@@ -194,7 +254,7 @@ final class UpCluster implements AutoCloseable {
     }
 
     private String upLog() throws IOException {
-        return Files.readString(scratch.resolve("up.log"));
+        return Files.readString(scratch.resolve("up-" + ups + ".log"));
     }
 
     private Object[] onCluster(Object[] arguments) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.NodeReport;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.node.Node;
@@ -122,15 +123,17 @@ class WitnessesIT {
                     () -> cluster.output("status"),
                     status -> status.matches("(?s).*\\nb1 [^\\n]*an operator: fewer than five.*")
                             && !status.contains("down"));
+            // An attestation covers only the witnesses that its node hears.
+            Shell.await("b1 to hear the others", cluster::reports, WitnessesIT::b1HearsAll);
             cluster.output("attest", "b1", "--reason", "sites a and b are lost");
             cluster.awaitUp();
             assertThat(cluster.exported("a")).isEqualTo(saved);
             assertThat(cluster.output("get", "A0", "--json")).contains("recovered");
-            assertThat(cluster.run("reshard", "--shards", 2).err()).contains("recovery is still open");
+            assertThat(cluster.tryReshard(2).err()).contains("recovery is still open");
             long open = numberIn(cluster, "A0", "position");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "nothing was lost");
 
-            cluster.output("reshard", "--shards", 2);
+            cluster.reshard(2);
             cluster.up();
             for (String site : UpCluster.SITES) {
                 assertThat(cluster.output("get", "A0", "--json", "--site", site))
@@ -138,8 +141,18 @@ class WitnessesIT {
             }
             assertThat(cluster.exported("b")).containsExactlyInAnyOrderElementsOf(saved);
             assertMovedAccountRemembersRecovery(cluster, open);
-            assertThat(cluster.output("status")).containsPattern("c2-w2 +c +2 +witness[- ]+voting");
+            Shell.await(
+                    "a new witness to show",
+                    () -> cluster.output("status"),
+                    status -> status.matches("(?s).*c2-w2 +c +2 +witness[- ]+voting.*"));
         }
+    }
+
+    private static boolean b1HearsAll(List<NodeReport> reports) {
+        return reports.stream()
+                .filter(report -> report.isUp() && report.node().name().equals("b1"))
+                .anyMatch(report -> report.status().peers().stream()
+                        .allMatch(peer -> peer.silentMs() >= 0 && peer.silentMs() < 1000));
     }
 
     private static void assertMovedAccountRemembersRecovery(UpCluster cluster, long open) throws Exception {
