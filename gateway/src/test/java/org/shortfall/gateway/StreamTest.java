@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.NodeConfig;
 
 @Timeout(120)
@@ -60,6 +61,31 @@ class StreamTest {
                 assertThat(events.lines.readLine()).isNull();
             }
             cluster.get("a1", "/v1/shortfalls/stream?last_event_id=x").isError(400, "malformed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node can't take back an event that is on its way when it answers a read",
+            withExceptions = AssertionError.class)
+    void anEventIsNoOlderThanAReadThatHasOvertakenIt(@TempDir Path folder) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 1, false)) {
+            openAccounts(cluster, 1);
+            try (Events events = new Events(cluster, "a1", "")) {
+                events.nextNews();
+                mark(cluster, 10);
+                // Wait until the event has been sent, and leave it on its way to the caller.
+                events.lines.mark(1 << 22);
+                events.nextNews();
+                events.lines.reset();
+                mark(cluster, 100);
+
+                JsonNode read = cluster.get("a1", "/v1/accounts/A0").ok();
+                JsonNode event = events.nextNews().data();
+
+                assertThat(event.get("position").asLong())
+                        .isGreaterThanOrEqualTo(read.get("position").asLong());
+            }
         }
     }
 

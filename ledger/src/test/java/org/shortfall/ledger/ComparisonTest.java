@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -176,6 +177,18 @@ class ComparisonTest {
                 .containsExactly(SAVED);
         assertThat(rig.margin("A").equity()).isZero();
         assertThat(rig.margin("A").requirement()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without its original, a new fill under an old number looks like a resend",
+            withExceptions = AssertionError.class)
+    void withNoOriginalANewFillUnderAnOldNumberIsNoDuplicate() {
+        start(Version.CURRENT, FILL);
+        age();
+        indexIsLost = true;
+
+        assertThat(send(fill(1, "A", "ACME", 99, 49)).outcomes()).doesNotContain(DUPLICATE);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
@@ -127,6 +128,20 @@ class ForkTest {
             fork(parent);
             assertThat(parent.ledger.ownership().isYetToBegin(2)).isFalse();
         }
+    }
+
+    /** Otherwise the child's disks count as empty, and it waits for an attestation. */
+    @Test
+    @ExpectedToFail(
+            value = "A recovery may have lost the record of a child's beginning",
+            withExceptions = AssertionError.class)
+    void aChildThatARecoveryHasOvertakenMayStillBegin() {
+        Rig parent = new Rig(1, 1);
+        fork(parent);
+
+        parent.apply(new Restoration(7));
+
+        assertThat(parent.ledger.ownership().isYetToBegin(2)).isTrue();
     }
 
     private static Rig fork(Rig parent) {

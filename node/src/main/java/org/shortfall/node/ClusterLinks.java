@@ -13,6 +13,7 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Clock;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
@@ -53,7 +54,7 @@ final class ClusterLinks implements AutoCloseable {
                         node.shard(),
                         replica.propagationLag(),
                         cluster.path().resolve(node.name() + ".unconfirmed-tokens")));
-                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), late));
+                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), late, Clock.SYSTEM));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
                     opened.keep(new UpgradeWatch(
                             sender.client()::status, UpgradeWatch::ofOtherShards, replica.versions()::onOtherShards));

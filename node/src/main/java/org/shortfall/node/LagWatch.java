@@ -19,6 +19,7 @@ import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.ApiToken;
+import org.shortfall.model.Clock;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
@@ -43,7 +44,8 @@ final class LagWatch implements AutoCloseable {
     /** Any node of shard 1 can answer, so no failover or lost site lasts this long. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
 
-    private volatile long decidingShardHeardNs = System.nanoTime();
+    private volatile long decidingShardHeardNs;
+    private final Clock clock;
     private final ShortfallClient client;
     private final int shard;
     private final PropagationLag lag;
@@ -65,7 +67,10 @@ final class LagWatch implements AutoCloseable {
     /** By shard. One is asked only while this shard lacks a revocation of its. */
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
-    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag, LateRevocations lateRevocations) {
+    LagWatch(
+            ShortfallClient client, NodeConfig node, PropagationLag lag, LateRevocations lateRevocations, Clock clock) {
+        this.clock = clock;
+        decidingShardHeardNs = clock.monotonicNs();
         this.client = client;
         this.lag = lag;
         shard = node.shard();
@@ -100,7 +105,7 @@ final class LagWatch implements AutoCloseable {
             doubtWhatIsLacked();
             lag.setAwaitsOtherShards(false);
             while (true) {
-                long startNs = System.nanoTime();
+                long startNs = clock.monotonicNs();
                 // A batch is usually taken within milliseconds, so only one that is not casts a doubt.
                 boolean isUpToDate = awaitTaken();
                 doubtWhatIsLacked();
@@ -108,7 +113,7 @@ final class LagWatch implements AutoCloseable {
                     var _ = returned.tryAcquire((isUnheard() ? RETRY : PATIENCE).toMillis(), TimeUnit.MILLISECONDS);
                 }
                 askOtherShards();
-                if (System.nanoTime() - startNs > AWAY.toNanos() && shard != FirmOrder.DECIDING_SHARD) {
+                if (clock.monotonicNs() - startNs > AWAY.toNanos() && shard != FirmOrder.DECIDING_SHARD) {
                     heard.remove(FirmOrder.DECIDING_SHARD);
                     lag.setMayLackAnything(true);
                     askOtherShards();
@@ -130,7 +135,7 @@ final class LagWatch implements AutoCloseable {
                         .thenCompose(status -> {
                             heard.put(other, status.value());
                             if (other == FirmOrder.DECIDING_SHARD) {
-                                decidingShardHeardNs = System.nanoTime();
+                                decidingShardHeardNs = clock.monotonicNs();
                             }
                             if (!status.value().awaitsRevocation() && unconfirmed.remove(other)) {
                                 lateRevocations.find(unconfirmed);
@@ -191,7 +196,7 @@ final class LagWatch implements AutoCloseable {
         lag.setMayLackAnything(isUnheard);
         lag.setDecidingShardIsSilent(shard != FirmOrder.DECIDING_SHARD
                 && !isUnheard
-                && System.nanoTime() - decidingShardHeardNs > LONGEST_SILENCE.toNanos());
+                && clock.monotonicNs() - decidingShardHeardNs > LONGEST_SILENCE.toNanos());
     }
 
     private OptionalLong takenFrom(int other) {
@@ -217,9 +222,9 @@ final class LagWatch implements AutoCloseable {
 
     /** Returns false if it has run out of patience. */
     private boolean awaitTaken() throws InterruptedException {
-        long startNs = System.nanoTime();
+        long startNs = clock.monotonicNs();
         while (!ahead().isEmpty()) {
-            if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
+            if (clock.monotonicNs() - startNs > PATIENCE.toNanos()) {
                 return false;
             }
             Thread.sleep(GLANCE);

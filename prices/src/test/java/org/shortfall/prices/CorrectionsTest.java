@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -446,6 +447,33 @@ class CorrectionsTest {
         shard.time.runMs(300);
         publish(C, false, Ticks.NONE);
         assertFreshThroughout(70);
+    }
+
+    /** The site A has missed the first price, which C relays while its own watermark waits for the correction. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The higher price wins a tie at the leader, although the journal's watermark has passed its sender's",
+            withExceptions = AssertionError.class)
+    void aRelayThatAnImageHasOvertakenUndoesNoCorrection() {
+        shard.relayDelayNs = 60 * MS;
+        live.clear(C);
+        timeNs = shard.time.nowNs + MS;
+        shard.time.runMs(2);
+        shard.site(C).publish(FeedMessage.whole("main", ++sequences[C], false, timeNs - 1, tick(100, 0)));
+        shard.time.runMs(40);
+        long correctedNs = shard.time.nowNs;
+        sequences[A]++;
+        send(A, true, false, tick(80, 0));
+
+        for (int ms = 0; ms < 600; ms++, shard.time.runMs(1)) {
+            if (ms == 80) {
+                send(C, false, false, tick(80, 0));
+            }
+            if (shard.site(A).holdersAgeMs(0) * MS < shard.time.nowNs - correctedNs) {
+                assertThat(mark()).as("%d ms after the correction", ms).isEqualTo(80);
+            }
+        }
     }
 
     @Test

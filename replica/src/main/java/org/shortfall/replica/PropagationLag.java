@@ -15,7 +15,7 @@ public final class PropagationLag {
     private final ReplicaState progress;
     private int[] doubted = new int[0];
 
-    PropagationLag(ReplicaState progress) {
+    public PropagationLag(ReplicaState progress) {
         this.progress = progress;
     }
 

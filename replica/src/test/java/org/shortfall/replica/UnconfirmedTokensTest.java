@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Holder;
 import org.shortfall.model.Role;
@@ -46,6 +47,22 @@ class UnconfirmedTokensTest {
 
         assertThat(review()).containsExactly("venue");
         assertThat(tokens.notes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a file on the admitting machine says that it admitted the token",
+            withExceptions = AssertionError.class)
+    void soIsOneThatWasAdmittedByAMachineThatHasBeenReplaced() {
+        review(2);
+        admit("venue", Role.FILLS);
+        tokens = new UnconfirmedTokens();
+        review(2);
+
+        revoked.add("venue");
+        taken++;
+
+        assertThat(review()).containsExactly("venue");
     }
 
     @Test

@@ -55,9 +55,11 @@ class FakeNode implements ShardService {
     final Map<String, Long> marks = new ConcurrentHashMap<>();
     final AtomicInteger declines = new AtomicInteger();
     final AtomicInteger images = new AtomicInteger();
+    final AtomicInteger refusals = new AtomicInteger();
     volatile long watermarkNs;
 
     volatile boolean refusesTicks;
+    volatile boolean lacksHistory;
     volatile boolean serving = true;
     volatile boolean declining;
     volatile boolean declinesOnce;
@@ -207,6 +209,11 @@ class FakeNode implements ShardService {
 
     @Override
     public <R> void query(Query<R> query, Gate gate, Reply<R> reply) {
+        if (lacksHistory && query instanceof Query.AsOf) {
+            reply.fail(Failure.notFound(config.name() + " caught up from a peer's snapshot: ask another site"));
+            refusals.incrementAndGet();
+            return;
+        }
         Object result = switch (query) {
             case Query.Export _, Query.AsOf _ -> listing(state.everyone(), Integer.MAX_VALUE);
             case Query.Shortfalls worst ->
