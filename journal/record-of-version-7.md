@@ -126,7 +126,7 @@ A fourth tester (a model) had six cores, which also ran builds and unit tests. S
 17. The recorder's. A session with no hours now flags every new sequence, and the daily venue stated none. It now states hours that leave its resets out, as the upgrade steps say. The check is unchanged.
 18. Not traced. A client that books statements had not finished 40 s after the load stopped, so the run ended before its final exports. No other check failed.
     The cores were 6% idle, and two nodes were replaying for `why` and `activity`. It resembles cause 6.
-19. Not traced, and perhaps the product's. One of 5,925 fresh answers, at a2 while a1 was restarting, lacked a tick's correction with the same time.
+19. The product's, and [open](bugs/relay-undoes-an-images-correction.md). One of 5,925 fresh answers, at a2 while a1 was restarting, lacked a tick's correction with the same time.
     The correction was due 234 ms before the read, and the answer stated an age of 227 ms. The feed had no injected fault, and the cores were 9% idle.
 
 The earlier runs' open causes were settled too.

@@ -10,3 +10,4 @@
 - **A regression:** A tester of this fix (a model) cut one site off from a handler that posts to the three in turn. That site held every message for 2 s, and 89 of 100 reads at a healthy site were stale.
   Once no leader has answered for a second, the node now refuses at once, and goes on asking in the background. Such a handler still waits once, for 1.5 s, as the cut begins.
   The test is `TokenTest.aNodeThatHearsNoLeaderComesToRefuseAFeedWithoutWaiting`.
+  `CutOffFeedTest` is expected to fail for the wait that is left.

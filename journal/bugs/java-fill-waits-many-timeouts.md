@@ -7,3 +7,4 @@
   The finder proposed a deadline for every held input. That would also fail the end of a long list that is making progress.
 - **Test:** `HeldInputsTest`, which failed without the fix.
 - **Cost:** Such a bust must be sent again even if its own shard is healthy. A fill can still wait for two timeouts.
+  `HeldInputsTest.aBustForASilentShardAndAFirmWideInputHoldUpNoFillForAnother` is expected to fail for that.

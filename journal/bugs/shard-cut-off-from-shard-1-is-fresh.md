@@ -7,3 +7,4 @@
 - **What is left:** The first 10 s, and a partition in which the only node of shard 1 that answers is itself behind. A shard 1 with no leader accepts nothing, and looks the same from outside.
 - **Test:** `FirmOrderTest.aShardThatCannotReachTheDecidingShardForLongIsStaleButHonoursTokens`.
 - **Cost:** The loss of all three nodes of shard 1 now makes every shard's answers stale.
+  `LagWatchTest` has a test that is expected to fail for this cost, and one for each case that is left.

@@ -9,3 +9,4 @@
 - **Considered:** a gap and a new list for each such disagreement. A client that also sends fills would get several a second from one account near its limit.
 - **Test:** `StreamTest.anEventIsNoOlderThanARead`, in `node`, and the two after it.
 - **Left:** HTTP callers must compare positions themselves.
+  The gateway's `StreamTest.anEventIsNoOlderThanAReadThatHasOvertakenIt` is expected to fail.
