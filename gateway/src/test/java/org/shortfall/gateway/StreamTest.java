@@ -76,7 +76,7 @@ class StreamTest {
                 mark(cluster, 10);
                 // Wait until the event has been sent, and leave it on its way to the caller.
                 events.lines.mark(1 << 22);
-                events.nextNews();
+                assertThat(events.nextNews().type()).isEqualTo("enter");
                 events.lines.reset();
                 mark(cluster, 100);
 

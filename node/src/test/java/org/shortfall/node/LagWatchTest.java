@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,7 +37,7 @@ class LagWatchTest {
     @TempDir
     Path folder;
 
-    private volatile int seconds;
+    private final AtomicInteger seconds = new AtomicInteger();
 
     @Test
     void itIsFreshWhileShardOneAnswers() {
@@ -86,10 +87,10 @@ class LagWatchTest {
         ShortfallClient client = clientOf(asked -> {
             if (replica.awaitsOtherShards()) {
                 return nothingAccepted();
-            } else if (seconds >= limitSeconds) {
+            } else if (seconds.get() >= limitSeconds) {
                 isStale.complete(replica.isDecidingShardSilent() || replica.mayLackAnything());
             }
-            seconds += ROUND_SECONDS;
+            seconds.addAndGet(ROUND_SECONDS);
             return shardOne.apply(asked);
         });
         try (IdentityStore store = IdentityStore.temporary();
@@ -122,7 +123,7 @@ class LagWatchTest {
     private final class RoundClock implements Clock {
         @Override
         public long monotonicNs() {
-            return TimeUnit.SECONDS.toNanos(seconds);
+            return TimeUnit.SECONDS.toNanos(seconds.get());
         }
 
         @Override
