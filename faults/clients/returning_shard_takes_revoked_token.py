@@ -7,7 +7,7 @@ import http.client
 import json
 import threading
 import time
-from clientrig import CONTROL, Cluster, fill, run
+from clientrig import CONTROL, Cluster, fill, run, until
 
 FIRST, SECOND = ("a1", "b1", "c1"), ("a2", "b2", "c2")
 
@@ -20,9 +20,8 @@ def case():
         numbers = iter(range(10**9))
 
         def revoke(name):
-            code, out = c.cli("token", "revoke", name, "--timeout", "2")
-            print(out.strip())
-            assert code == 0
+            # The short timeout is meant for the shard that is away, and on a slow machine the other may miss it too.
+            until(lambda: c.cli("token", "revoke", name, "--timeout", "2")[0] == 0, 120, name + " was not revoked")
 
         def send_for(seconds, secret, account):
             def send(node):

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.Consistency;
@@ -28,6 +29,7 @@ import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Query;
 
 /** A drop copy's booker on real nodes, with an account and a source for each case. */
+@Tag("network")
 abstract class BookerFixture {
     static FixCluster cluster;
     private static int accounts;

@@ -51,7 +51,19 @@ final class FixCluster implements AutoCloseable {
         client = ShortfallClient.open(
                 ClientOptions.of(folder, "b", folder.adminToken()).withTimeout(Duration.ofMinutes(1)));
         client.submit(Instrument.stock("ACME", 50 * Decimals.ONE)).join();
+        awaitEveryNode();
         startGateway();
+    }
+
+    /** Two nodes can save an input, and a session is refused at the third until that has caught up. */
+    private void awaitEveryNode() {
+        try {
+            await(() -> client.status().join().stream()
+                    .allMatch(report -> report.isServing() && report.status().verified()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
     }
 
     void startGateway() {

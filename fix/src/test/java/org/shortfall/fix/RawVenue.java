@@ -18,6 +18,9 @@ import org.shortfall.cluster.NodeConfig;
 final class RawVenue implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    /** A report that is resent after midnight must keep its date. */
+    private static final String TRADE_DATE = LocalDate.now(ZoneOffset.UTC).format(DateTimeFormatter.BASIC_ISO_DATE);
+
     private final FixSession session;
     private final Socket socket;
     private final InputStream in;
@@ -41,8 +44,7 @@ final class RawVenue implements AutoCloseable {
 
     /** The body of a report that buys one ACME at 49, and so adds 1 to the account's equity. */
     static String fill(String account, String execId) {
-        return "17=%s|150=F|1=%s|55=ACME|54=1|32=1|31=49|75=%s|"
-                .formatted(execId, account, LocalDate.now(ZoneOffset.UTC).format(DateTimeFormatter.BASIC_ISO_DATE));
+        return "17=%s|150=F|1=%s|55=ACME|54=1|32=1|31=49|75=%s|".formatted(execId, account, TRADE_DATE);
     }
 
     static String frame(FixSession session, int number, String type, String body) {

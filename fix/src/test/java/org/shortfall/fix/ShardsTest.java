@@ -57,7 +57,11 @@ class ShardsTest {
                         .read(account, Consistency.STALE_OK)
                         .join()
                         .value()
-                        .orElseThrow();
+                        .orElse(null);
+                if (answer == null) {
+                    // The node has yet to replay its journal as far as the account.
+                    return false;
+                }
                 assertThat(answer.stale() || answer.margin().incomplete())
                         .as("stale or flagged")
                         .isTrue();

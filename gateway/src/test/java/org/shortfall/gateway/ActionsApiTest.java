@@ -117,10 +117,14 @@ class ActionsApiTest {
         holdStock("CRASH", "manual");
         post("marks", "{'instrument':'CRASH','price':'20','good_until':'2099-01-01T00:00:00Z'}");
         assertFigures("CRASH", "2000.00", "500.00");
-        assertThat(answer("CRASH").get("reasons").findValuesAsText("reason")).containsExactly("suspect_mark");
+        assertThat(cluster.getUnstalled("c1", "/v1/accounts/CRASH")
+                        .get("reasons")
+                        .findValuesAsText("reason"))
+                .containsExactly("suspect_mark");
 
         post("confirmations", "{'instrument':'CRASH','operator':'ann','reason':'profit warning'}");
-        assertThat(answer("CRASH").get("reasons")).isEmpty();
+        assertThat(cluster.getUnstalled("c1", "/v1/accounts/CRASH").get("reasons"))
+                .isEmpty();
     }
 
     @Test

@@ -87,7 +87,9 @@ class ApiTest {
                         .get("token")
                         .asText())
                 .isEqualTo(empty.including(1, 900_000).including(2, 800_000).toString());
-        assertThat(cluster.get("a1", "/v1/accounts/X" + after).status()).isEqualTo(503);
+        assertThat(cluster.sendOnce(cluster.request("a1", "/v1/accounts/X" + after, "admin"))
+                        .status())
+                .isEqualTo(503);
     }
 
     @ParameterizedTest

@@ -62,7 +62,7 @@ class DoubtsApiTest {
                         whatIf.at("/supposed/reasons"),
                         named(list.get("doubtful"), "RICH").get("reasons"),
                         named(get("export").get("accounts"), "RICH").get("reasons")))
-                .map(DoubtsApiTest::withoutSlowCall)
+                .map(DoubtsApiTest::withoutStallMarks)
                 .containsOnly(reasons);
         assertThat(list.get("incomplete").asBoolean()).isTrue();
         assertThat(list.get("reasons")).contains(reasons.get(0));
@@ -234,7 +234,7 @@ class DoubtsApiTest {
     }
 
     private static JsonNode get(String path) throws Exception {
-        return cluster.get("c1", "/v1/" + path).ok();
+        return cluster.getUnstalled("c1", "/v1/" + path);
     }
 
     private static void post(String kind, String rows) throws Exception {
@@ -242,8 +242,9 @@ class DoubtsApiTest {
     }
 
     /** A first call of its kind can take over 250 ms on a small machine, and rightly says so. */
-    private static JsonNode withoutSlowCall(JsonNode reasons) {
+    private static JsonNode withoutStallMarks(JsonNode reasons) {
         return ((ArrayNode) reasons.deepCopy())
-                .removeIf(reason -> reason.get("reason").asText().equals("slow_call"));
+                .removeIf(reason ->
+                        HttpCluster.STALL_MARKS.contains(reason.get("reason").asText()));
     }
 }

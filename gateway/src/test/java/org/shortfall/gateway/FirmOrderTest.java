@@ -16,6 +16,7 @@ import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -146,13 +147,18 @@ class FirmOrderTest {
         // A slow network delivers the request and its close together.
         String body = "[{\"instrument\":\"GONE\",\"long_rate\":\"0.10\"}]";
         URI node = cluster.request("c1", "/", "").build().uri();
+        CompletableFuture<Boolean> closed = new CompletableFuture<>();
+        cluster.admission = closed;
         try (Socket socket = new Socket(node.getHost(), node.getPort())) {
             socket.getOutputStream()
                     .write(
                             ("POST /v1/instruments HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer admin\r\nContent-Length: "
                                             + body.length() + "\r\n\r\n" + body)
                                     .getBytes(StandardCharsets.UTF_8));
+        } finally {
+            closed.complete(true);
         }
+
         Thread.sleep(500);
         assertRequirements(holders, "2500");
     }
@@ -266,10 +272,15 @@ class FirmOrderTest {
         // Its last attempt to carry runs out.
         Thread.sleep(3500);
         startShard(2);
-        HttpCluster.await(
-                () -> cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
-        assertThat(cluster.get("a2", "/v1/accounts/" + bystander).ok().toString())
-                .doesNotContain("shard_behind");
+        // Until it has heard from a1, it vouches for no account.
+        HttpCluster.await(() -> {
+            HttpCluster.Result reply = cluster.get("a2", "/v1/accounts/" + bystander);
+            return reply.status() == 200 && !reply.text().contains("shard_behind");
+        });
+        assertThat(HttpCluster.patiently(() -> cluster.get("a2", "/v1/accounts/" + holder))
+                        .ok()
+                        .toString())
+                .contains("shard_behind");
 
         List.of("b1", "c1").forEach(cluster::startNode);
         HttpCluster.await(
@@ -290,7 +301,10 @@ class FirmOrderTest {
         startShard(2);
         awaitReady("a2");
 
-        assertThat(cluster.get("a2", "/v1/accounts/" + holder).ok().toString()).contains("shard_behind");
+        assertThat(HttpCluster.patiently(() -> cluster.get("a2", "/v1/accounts/" + holder))
+                        .ok()
+                        .toString())
+                .contains("shard_behind");
         assertThat(cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret))
                         .status())
                 .isEqualTo(503);

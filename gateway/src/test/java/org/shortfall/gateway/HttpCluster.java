@@ -11,15 +11,18 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
@@ -33,6 +36,10 @@ import org.shortfall.transport.Tls;
 
 /** Real nodes and gateways on loopback, in this process. Each role's name is a token that has that role. */
 final class HttpCluster implements AutoCloseable {
+    private static final Duration LONGEST_SLOWNESS = Duration.ofSeconds(20);
+    private static final int LONGEST_SHORT_BODY = 8192;
+    static final Set<String> STALL_MARKS = Set.of("slow_call", "out_of_touch", "shard_behind");
+
     record Result(int status, String text) {
         JsonNode json() throws IOException {
             return Json.MAPPER.readTree(text);
@@ -41,6 +48,16 @@ final class HttpCluster implements AutoCloseable {
         boolean isOfStall() {
             return status == 503
                     && (text.contains("while the node was paused") || text.contains("was held up, and another"));
+        }
+
+        /** A node that gets no core for a second or two says one of these, though every node runs. */
+        boolean isOfSlowness() {
+            return status == 503
+                    && Stream.of(
+                                    "did not answer within",
+                                    "out of touch with its shard's leader",
+                                    "can't tell whether the API token")
+                            .anyMatch(text::contains);
         }
 
         JsonNode ok() throws IOException {
@@ -56,9 +73,12 @@ final class HttpCluster implements AutoCloseable {
 
     final ClusterFolder folder;
     final Map<String, Set<Role>> tokens = new ConcurrentHashMap<>();
-    final Map<String, Node> nodes = new HashMap<>();
+    final Map<String, Node> nodes = new ConcurrentHashMap<>();
     final Map<String, Gateway> gateways = new HashMap<>();
     final HttpClient http;
+
+    /** A gateway goes no further with a request than its token until this is complete. */
+    volatile CompletableFuture<?> admission = CompletableFuture.completedFuture(true);
 
     HttpCluster(Path path, int shards, boolean tls) throws Exception {
         folder = Provisioner.create(path, Topologies.local(shards, Topologies.freeBasePort(), tls));
@@ -74,7 +94,8 @@ final class HttpCluster implements AutoCloseable {
                 .sslContext(tls ? Tls.forHttpClient(folder) : SSLContext.getDefault())
                 .build();
         for (String node : nodes.keySet()) {
-            await(() -> get(node, "/readyz").status() == 200);
+            await(() -> get(node, "/readyz").status() == 200
+                    && nodes.get(node).agreedTimeNs().isPresent());
         }
     }
 
@@ -129,6 +150,16 @@ final class HttpCluster implements AutoCloseable {
         return last.get();
     }
 
+    /** Reads again while the reply is marked for a cause that a stall of a quarter of a second gives. */
+    JsonNode getUnstalled(String node, String path) throws Exception {
+        AtomicReference<JsonNode> last = new AtomicReference<>();
+        await(() -> {
+            last.set(get(node, path).ok());
+            return Collections.disjoint(last.get().findValuesAsText("reason"), STALL_MARKS);
+        });
+        return last.get();
+    }
+
     /** The first name with this start that is an account's of the shard. */
     String nameIn(int shard, String prefix) {
         return IntStream.iterate(0, i -> i + 1)
@@ -138,8 +169,30 @@ final class HttpCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
-    /** Waits until the node takes the request. One whose machine has just stalled turns it away, and says so. */
+    /**
+     * While every node runs, a short request is sent again for a while after a 503 that a slow machine explains. No other reply
+     * is passed over. A long call, or one in an outage, has the node's own timeout.
+     */
     Result send(HttpRequest.Builder request) throws Exception {
+        long bytes = request.build()
+                .bodyPublisher()
+                .map(HttpRequest.BodyPublisher::contentLength)
+                .orElse(0L);
+        long startNs = System.nanoTime();
+        Result result = sendOnce(request);
+        while (result.isOfSlowness()
+                && bytes <= LONGEST_SHORT_BODY
+                && nodes.size() == folder.config().nodes().size()
+                && System.nanoTime() - startNs < LONGEST_SLOWNESS.toNanos()) {
+            System.err.println("Sending " + request.build() + " again after " + result);
+            Thread.sleep(100);
+            result = sendOnce(request);
+        }
+        return result;
+    }
+
+    /** Waits until the node takes the request. One whose machine has just stalled turns it away, and says so. */
+    Result sendOnce(HttpRequest.Builder request) throws Exception {
         AtomicReference<Result> last = new AtomicReference<>();
         await(() -> {
             HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
@@ -156,9 +209,12 @@ final class HttpCluster implements AutoCloseable {
         }
         nodes.put(name, Node.start(folder, name));
         Access issued = nodes.get(name).access();
-        Access access = token -> tokens.containsKey(token)
-                ? () -> Grant.of(tokens.getOrDefault(token, Set.of()))
-                : issued.grantOf(token);
+        Access access = token -> {
+            admission.join();
+            return tokens.containsKey(token)
+                    ? () -> Grant.of(tokens.getOrDefault(token, Set.of()))
+                    : issued.grantOf(token);
+        };
         startGateway(name, access, nodes.get(name)::agreedTimeNs);
     }
 

@@ -23,6 +23,7 @@ import org.shortfall.model.Token;
 class LongCallTest {
     private static final int ROWS = 60_000;
     private static final int LONG_CALL = 8193;
+    private static final int ROUNDS = 3;
 
     @Test
     @Tag("timed")
@@ -31,17 +32,14 @@ class LongCallTest {
             cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]")
                     .ok();
             cluster.post("a1", "/v1/accounts", "[{'account':'W'}]").ok();
-            String rows = IntStream.rangeClosed(1, ROWS)
-                    .mapToObj(row -> "{'account':'A" + row + "','house_multiplier':'1.5'}")
-                    .collect(Collectors.joining(",", "[", "]"));
-            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
-            Thread.startVirtualThread(longCall);
-            HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/A1").status() == 200);
+            assertPasses(round -> {
+                String prefix = "A" + round + "-";
+                FutureTask<HttpCluster.Result> longCall = beginAccounts(cluster, prefix, ROWS);
 
-            String fill = "[{'source':'s','sequence':1,'account':'W','instrument':'ACME','quantity':1,'price':'50'}]";
-            long ofFill = position(cluster.post("a1", "/v1/fills", fill));
-            assertThat(ofFill).isLessThan(position(longCall.get()));
-            cluster.get("a1", "/v1/accounts/A" + ROWS + "?at=" + ofFill).isError(404, "no account");
+                long ofFill = position(cluster.post("a1", "/v1/fills", "[" + fill(round, "W") + "]"));
+
+                return ofFill < position(longCall.get()) && isAbsent(cluster, prefix + ROWS, ofFill);
+            });
         }
     }
 
@@ -49,19 +47,26 @@ class LongCallTest {
     void aFillPassesTheRestOfALongCallOfFills(@TempDir Path path) throws Exception {
         try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
             cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
-            cluster.save("/v1/accounts", "[{'account':'W'},{'account':'L'}]");
+            cluster.save("/v1/accounts", "[{'account':'W'}]");
             cluster.save("/v1/fills", "[" + fill(0, "W") + "]");
-            String rows = IntStream.rangeClosed(2, 200_000)
-                    .mapToObj(row -> fill(row, "L"))
-                    .collect(Collectors.joining(",", "[", "]"));
-            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/fills", rows));
-            Thread.startVirtualThread(longCall);
-            HttpCluster.await(
-                    () -> cluster.read("/v1/accounts/L").get("requirement").asDouble() > 0);
+            assertPasses(round -> {
+                String account = "L" + round;
+                int first = round * 200_000;
+                cluster.save("/v1/accounts", "[{'account':'" + account + "'}]");
+                String rows = IntStream.rangeClosed(2, 200_000)
+                        .mapToObj(row -> fill(first + row, account))
+                        .collect(Collectors.joining(",", "[", "]"));
+                FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/fills", rows));
+                Thread.startVirtualThread(longCall);
+                HttpCluster.await(() -> cluster.read("/v1/accounts/" + account)
+                                .get("requirement")
+                                .asDouble()
+                        > 0);
 
-            long ofFill = position(cluster.post("a1", "/v1/fills", "[" + fill(1, "W") + "]"));
+                long ofFill = position(cluster.post("a1", "/v1/fills", "[" + fill(first + 1, "W") + "]"));
 
-            assertThat(ofFill).isLessThan(position(longCall.get()));
+                return ofFill < position(longCall.get());
+            });
         }
     }
 
@@ -71,18 +76,52 @@ class LongCallTest {
             cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]");
             cluster.save("/v1/accounts", "[{'account':'W'}]");
             cluster.save("/v1/fills", longCallOfFills(0, "W"));
-            String fills = longCallOfFills(LONG_CALL, "W");
-            String rows = IntStream.rangeClosed(1, 200_000)
-                    .mapToObj(row -> "{'account':'A" + row + "','house_multiplier':'1.5'}")
-                    .collect(Collectors.joining(",", "[", "]"));
-            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
-            Thread.startVirtualThread(longCall);
-            HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/A1").status() == 200);
+            assertPasses(round -> {
+                String fills = longCallOfFills((round + 1) * LONG_CALL, "W");
+                FutureTask<HttpCluster.Result> longCall = beginAccounts(cluster, "A" + round + "-", 200_000);
 
-            long ofFills = position(cluster.post("a1", "/v1/fills", fills));
+                long ofFills = position(cluster.post("a1", "/v1/fills", fills));
 
-            assertThat(ofFills).isLessThan(position(longCall.get()));
+                return ofFills < position(longCall.get());
+            });
         }
+    }
+
+    private interface Race {
+        /** Sends a second call once the cluster has begun a long one, and says whether it passed that. */
+        boolean run(int round) throws Exception;
+    }
+
+    /**
+     * If this thread is held up, the long call ends before the second is sent, which shows nothing. A node that makes the second
+     * call wait its turn loses every round.
+     */
+    private static void assertPasses(Race race) throws Exception {
+        for (int round = 0; !race.run(round); round++) {
+            assertThat(round + 1)
+                    .as("rounds in which the second call came last")
+                    .isLessThan(ROUNDS);
+        }
+    }
+
+    /** Returns once the first of the accounts exists. */
+    private static FutureTask<HttpCluster.Result> beginAccounts(HttpCluster cluster, String prefix, int count)
+            throws Exception {
+        String rows = IntStream.rangeClosed(1, count)
+                .mapToObj(row -> "{'account':'" + prefix + row + "','house_multiplier':'1.5'}")
+                .collect(Collectors.joining(",", "[", "]"));
+        FutureTask<HttpCluster.Result> call = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
+        Thread.startVirtualThread(call);
+        HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/" + prefix + 1).status() == 200);
+        return call;
+    }
+
+    private static boolean isAbsent(HttpCluster cluster, String account, long position) throws Exception {
+        HttpCluster.Result reply = cluster.get("a1", "/v1/accounts/" + account + "?at=" + position);
+        if (reply.status() != 200) {
+            reply.isError(404, "no account");
+        }
+        return reply.status() == 404;
     }
 
     /** Together they have more rows than a client may have in flight. */

@@ -28,11 +28,14 @@ class MinorityTest {
             cluster.stopNode("c2");
 
             for (String query : new String[] {"", "?after=" + token}) {
-                JsonNode answer =
-                        cluster.get("c1", "/v1/accounts/" + account + query).ok();
+                JsonNode answer = HttpCluster.patiently(() -> cluster.get("c1", "/v1/accounts/" + account + query))
+                        .ok();
                 assertThat(answer.get("equity").asText()).isEqualTo("5.00");
             }
-            assertThat(cluster.get("c1", "/v1/export").ok().get("total").asInt())
+            assertThat(HttpCluster.patiently(() -> cluster.get("c1", "/v1/export"))
+                            .ok()
+                            .get("total")
+                            .asInt())
                     .isOne();
         }
     }
@@ -46,7 +49,10 @@ class MinorityTest {
             HttpCluster.await(
                     () -> cluster.post("a1", "/v1/cash", DEPOSIT.formatted(1)).status() == 200);
             assertThat(cluster.get("a1", "/readyz").status()).isEqualTo(503);
-            String token = cluster.get("c1", "/v1/accounts/A").ok().get("token").asText();
+            String token = HttpCluster.patiently(() -> cluster.get("c1", "/v1/accounts/A"))
+                    .ok()
+                    .get("token")
+                    .asText();
 
             cluster.stopNode("b1");
             HttpCluster.await(() -> cluster.get("c1", "/readyz").status() == 503);

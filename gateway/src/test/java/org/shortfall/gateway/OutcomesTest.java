@@ -289,7 +289,7 @@ class OutcomesTest {
                             fill("A")))
                     .join();
 
-            JsonNode answer = one.read("/v1/accounts/A");
+            JsonNode answer = one.getUnstalled("a1", "/v1/accounts/A");
             assertThat(answer.get("requirement").asText()).isEqualTo("250.00");
             assertThat(answer.get("reasons")).isEmpty();
         }

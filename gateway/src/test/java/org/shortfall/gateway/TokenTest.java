@@ -151,7 +151,17 @@ class TokenTest {
             own.save("/v1/accounts", "[{'account':'" + account + "','cash':'0'}]");
             String secret = issue(own, "stolen", "admin");
             first.forEach(own::stopNode);
-            new ApiTokens(admin).revoke("stolen").join();
+            // The short timeout is meant for the shard that is down, and the other may miss it too.
+            HttpCluster.await(() -> new ApiTokens(admin)
+                    .revoke("stolen")
+                    .handle((_, failure) -> {
+                        assertThat(failure == null
+                                        || ShortfallException.is(ShortfallException.Reason.UNAVAILABLE, failure))
+                                .as("%s", failure)
+                                .isTrue();
+                        return failure == null;
+                    })
+                    .join());
             second.forEach(own::stopNode);
             first.forEach(own::startNode);
             String cash = "[{'source':'bank','sequence':1,'account':'%s','amount':'9','time':'%s'}]"
@@ -234,7 +244,13 @@ class TokenTest {
         try (HttpCluster own = new HttpCluster(folder.resolve("revoked"), 1, false)) {
             String old = revokeAdminTokenWhileC1IsDown(own);
 
-            assertThat(own.send(own.request("c1", "/metrics", old)).status()).isIn(401, 503);
+            // A node that is only slow to give its metrics has not refused the token.
+            HttpCluster.Result reply;
+            do {
+                reply = own.send(own.request("c1", "/metrics", old));
+            } while (reply.status() == 503 && reply.text().contains("did not answer within"));
+
+            assertThat(reply.status()).isIn(401, 503);
         }
     }
 
@@ -454,6 +470,7 @@ class TokenTest {
         own.send(own.request("a1", "/v1/tokens/admin.token", old).DELETE()).ok();
         List.of("a1", "b1").forEach(own::stopNode);
         own.startNode("c1");
+        HttpCluster.await(() -> own.get("c1", "/metrics").status() == 200);
         return old;
     }
 }

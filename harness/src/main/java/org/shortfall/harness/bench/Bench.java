@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
+import org.shortfall.harness.drive.Traffic;
 import org.shortfall.harness.floor.LocalFloor;
 import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.local.LocalCluster;
@@ -60,19 +61,26 @@ public record Bench(Workload workload, Schedule schedule, FillRoute route, Consu
         ClusterConfig config = cluster.folder().config();
         NodeReading before = NodeReading.of(config, -Schedule.NS_PER_S, cluster.leader());
         Running running = start(cluster.folder(), floor);
-        loseLeaderSite(cluster, outage, running.clock());
+        loseLeaderSite(cluster, outage, running);
         Results results = running.finish();
         NodeStatus leader = cluster.leader();
         return results.between(before, NodeReading.of(config, running.clock().nowNs(), leader));
     }
 
-    private void loseLeaderSite(LocalCluster cluster, Outage outage, RunClock clock) {
+    /**
+     * A FIX session that loses its node before its first report is saved can't prove that it has lost none, and is rightly
+     * flagged. So on a slow machine the outage waits for those reports, and is no shorter for that.
+     */
+    private void loseLeaderSite(LocalCluster cluster, Outage outage, Running running) {
+        RunClock clock = running.clock();
         long measuredFromNs = schedule.warmUpS() * Schedule.NS_PER_S;
         long thirdNs = (schedule.endNs() - measuredFromNs) / 3;
-        String site = cluster.leaderSiteAfter(() -> clock.sleepUntil(measuredFromNs + thirdNs));
+        running.traffic().forEach(Traffic::awaitSessions);
+        long fromNs = Math.max(measuredFromNs + thirdNs, clock.nowNs());
+        String site = cluster.leaderSiteAfter(() -> clock.sleepUntil(fromNs));
         progress.accept(String.format(Locale.ROOT, "Losing site %s at %.3f s", site, clock.nowNs() / 1e9));
         outage.begin(cluster, site);
-        clock.sleepUntil(measuredFromNs + 2 * thirdNs);
+        clock.sleepUntil(fromNs + thirdNs);
         outage.end(cluster, site);
         progress.accept(String.format(Locale.ROOT, "Site %s brought back at %.3f s", site, clock.nowNs() / 1e9));
     }

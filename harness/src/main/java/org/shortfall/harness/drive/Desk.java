@@ -2,6 +2,7 @@ package org.shortfall.harness.drive;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.gateways.FillGateway;
@@ -50,6 +51,11 @@ final class Desk extends Actor {
     @Override
     List<Meter> meters() {
         return gateway == null ? List.of(judge.meter(), meter) : List.of(judge.meter(), meter, gateway.meter());
+    }
+
+    /** Completes once the gateway has saved a fill, or at once if there is no gateway. */
+    CompletableFuture<?> gatewayInUse() {
+        return gateway == null ? CompletableFuture.completedFuture(true) : gateway.anySaved();
     }
 
     @Override

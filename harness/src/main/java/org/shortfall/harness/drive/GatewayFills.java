@@ -33,6 +33,7 @@ final class GatewayFills implements AutoCloseable {
     private final Meter meter;
     private final AckJudge acks;
     private final int[] shards;
+    private final CompletableFuture<Boolean> anySaved = new CompletableFuture<>();
 
     /** A call to the client may wait for room, which neither its own thread nor a connection's may do. */
     private final ExecutorService reader = Executors.newSingleThreadExecutor(
@@ -59,9 +60,14 @@ final class GatewayFills implements AutoCloseable {
         return meter;
     }
 
+    CompletableFuture<?> anySaved() {
+        return anySaved;
+    }
+
     void send(Batch batch, List<Trade> fills) {
         gateway.send(executions(fills), (duplicates, token) -> {
             long nowNs = stage.clock().nowNs();
+            anySaved.complete(true);
             reader.execute(() -> onSaved(batch, duplicates, token, nowNs));
         });
     }
