@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -218,7 +218,9 @@ class EnvelopeTest {
                 new Answer("A", new Margin(BigDecimal.ONE, BigDecimal.ONE, false, false), new Tag(1, 1, 1), 5, false);
         long startNs = System.nanoTime();
         HttpReply reply = HttpReply.of(new Seen<>(fresh, Token.empty("c", 1)), answer -> {
-            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, 300, TimeUnit.MILLISECONDS)
+                    .join();
             return JsonViews.answer(answer);
         });
 
