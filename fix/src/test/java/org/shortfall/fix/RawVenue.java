@@ -19,6 +19,7 @@ final class RawVenue implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     /** A report that is resent after midnight must keep its date. */
+    @SuppressWarnings("TimeInStaticInitializer")
     private static final String TRADE_DATE = LocalDate.now(ZoneOffset.UTC).format(DateTimeFormatter.BASIC_ISO_DATE);
 
     private final FixSession session;
