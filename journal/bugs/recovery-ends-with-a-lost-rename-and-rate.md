@@ -7,8 +7,11 @@
 - **Test:** `TwinAccountsTest.aLostRenameDoesNotHideALostRate`, which failed without the fix.
 - **Cost:** One more entry for each alias in the comparison, and a refusal may name an instrument twice.
 
-## What stays open
+## A reused ticker
 
-A tester of the fixes (a model) found that the loss still passes if a new listing with the same terms took the old ticker in the lost stretch. Both shards then have that name, for different companies.
-On real processes the dismissal was accepted, and a shortfall of 40,000 showed as 5,000 with no flag. `TwinAccountsTest.norDoesATickerThatANewListingHasTakenSince` is expected to fail.
-Comparing when each name changed hands might end it. That was not built, since nobody has shown that shards agree on those times after an upgrade or a resend.
+- **Found by:** A tester of the fixes (a model).
+- **How it showed:** A new listing with the same terms took the old ticker in the lost stretch. The dismissal was accepted, and a shortfall of 40,000 showed as 5,000 with no flag.
+- **Cause:** Both shards then have that name, for different companies.
+- **Fix:** The present symbols of a ticker's former owners are compared too. The times of its changes of hands are not, since shards may differ in those after an upgrade.
+- **Test:** `TwinAccountsTest.norDoesATickerThatANewListingHasTakenSince`, for each part of the inputs that an operator might send again, and `aReusedTickerAgreesOnceAllIsSentAgain`.
+- **Cost:** None for a fill.

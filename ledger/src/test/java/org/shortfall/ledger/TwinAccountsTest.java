@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -43,6 +43,12 @@ import org.shortfall.protocol.service.FirmState;
 class TwinAccountsTest {
     private static final int STEPS = 12;
     private static final long RECOVERED_S = 1_800_000_000;
+    private static final List<Input> REUSE = List.of(
+            Inputs.stock("OLD", 10),
+            new SymbolChange("OLD", "NEW", 20 * SECOND, SymbolChange.Type.RENAME),
+            Rows.terms("NEW long_rate=0.9 stated_at=30"),
+            Inputs.stock("IPO", 10),
+            new SymbolChange("IPO", "OLD", 50 * SECOND, SymbolChange.Type.RENAME));
 
     static IntStream seeds() {
         return IntStream.range(0, 200);
@@ -157,21 +163,45 @@ class TwinAccountsTest {
         assertThat(objection(shards)).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Shards compare instruments by name, and this one means two companies with equal terms",
-            withExceptions = AssertionError.class)
-    void norDoesATickerThatANewListingHasTakenSince() {
+    /** The operator first sends only some of the lost inputs: those whose bits are set. */
+    @ParameterizedTest
+    @MethodSource("partsOfAReuse")
+    void norDoesATickerThatANewListingHasTakenSince(int resent) {
         ShardPair shards = new ShardPair();
-        shards.decide(10, Inputs.stock("OLD", 10));
-        shards.carry();
-        shards.decide(20, new SymbolChange("OLD", "NEW", 20 * SECOND, SymbolChange.Type.RENAME));
-        shards.decide(30, Rows.terms("NEW long_rate=0.9 stated_at=30"), Inputs.stock("IPO", 10));
-        shards.decide(40, new SymbolChange("IPO", "OLD", 40 * SECOND, SymbolChange.Type.RENAME));
+        loseReuse(shards, 1);
+
+        sendAgain(
+                shards,
+                IntStream.range(0, REUSE.size())
+                        .filter(i -> (resent >> i & 1) != 0)
+                        .mapToObj(REUSE::get));
+        assertThat(objection(shards)).isPresent();
+    }
+
+    static IntStream partsOfAReuse() {
+        return IntStream.range(0, (1 << (REUSE.size() - 1)) - 1).map(bits -> bits << 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void aReusedTickerAgreesOnceAllIsSentAgain(int kept) {
+        ShardPair shards = new ShardPair();
+        loseReuse(shards, kept);
+
+        sendAgain(shards, REUSE.stream());
+        assertThat(objection(shards)).isEmpty();
+    }
+
+    /** The second shard is recovered with only the first few of these inputs. */
+    private static void loseReuse(ShardPair shards, int kept) {
+        for (int step = 0; step < REUSE.size(); step++) {
+            shards.decide(10 + 10 * step, REUSE.get(step));
+            if (step < kept) {
+                shards.carry();
+            }
+        }
         shards.lose();
         shards.second.rig.apply(new Restoration(RECOVERED_S));
-
-        assertThat(objection(shards)).isPresent();
     }
 
     @Test

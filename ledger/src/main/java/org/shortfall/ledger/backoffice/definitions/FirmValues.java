@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
@@ -84,11 +85,13 @@ public final class FirmValues {
         }
         Instrument terms = state.instruments.given(id);
         Object vector = state.instruments.get(id).scenarios();
+        List<String> formerOwners = formerOwners(state, id, name);
         instruments.put(name, () -> {
             InstrumentChange row = InstrumentChange.of(terms);
             Restatements restatements = new Restatements(state);
             return List.of(
                     name,
+                    formerOwners,
                     COMPARED.stream()
                             .map(column -> restatements.meaning(column, row))
                             .toList(),
@@ -109,6 +112,22 @@ public final class FirmValues {
                 others.put("the coming dividends of " + name, coming);
             }
         }
+    }
+
+    /**
+     * The present symbols of the others that have had this one. In a shard that has lost a ticker's change of hands, it still means its
+     * old owner, whose terms may be the same. Options are left out, as splits hand their symbols on.
+     */
+    private static List<String> formerOwners(Sections state, int id, String symbol) {
+        InstrumentNames names = state.names.instruments();
+        return state.instruments.isOption(id)
+                ? List.of()
+                : names.everyMeaning(symbol)
+                        .filter(owner -> owner != id && state.instruments.isListed(owner) && names.survives(owner))
+                        .mapToObj(names::name)
+                        .distinct()
+                        .sorted()
+                        .toList();
     }
 
     /** Each shard numbers instruments by itself. */
