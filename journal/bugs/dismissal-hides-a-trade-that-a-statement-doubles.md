@@ -6,4 +6,13 @@
 - **Fix:** A statement whose break may be an input with no time raises `undated_opening` itself.
 - **Test:** `CutOffTest.soItIsAfterADismissalThatAnsweredForAnEarlierCutOff`, which failed without the fix.
 - **Cost:** None for a fill.
-- **Still open:** A second tester (a model) showed that a dismissal also silences a later cut-off that may cover an input with no time, and a later position with no cut-off in a stock that has split. `CutOffTest` has both as expected failures. No fix was tried. One must tell a new row from a repeat, or a resend would bring a dismissed flag back.
+
+## The rest of its kind
+
+- **Found by:** A second tester (a model), and the author of the fix (a model), by reading.
+- **How it showed:** A dismissal also silenced a later cut-off that may cover an input with no time or that covers the dismissed fill, a later position with no cut-off in a stock that has split,
+  a price that ignores a split with no time, and a fill from before a later load. A dismissal of a fill that was dated ahead silenced one from before the load.
+- **Fix:** `UndatedOpenings.doubt` raises the flag for all new evidence. A cut-off is new if it moves the account's. `DatedRows` remembers the rows and loads that were questioned, so a resend brings no flag back.
+- **Test:** `CutOffTest.aCutOffThatMayCoverAnInputWithNoTimeIsFlaggedAfterADismissal` and those that follow it.
+- **Cost:** Eight bytes for each such row, and one look-up for a fill that is dated before an opening with no cut-off. Version 6 kept no such record, so a flag that was dismissed under it can come back once,
+  with a resent row or a further backdated input.

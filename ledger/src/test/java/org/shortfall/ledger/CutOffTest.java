@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -42,6 +41,8 @@ import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Tick;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
@@ -205,29 +206,110 @@ class CutOffTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A dismissal silences later doubts too", withExceptions = AssertionError.class)
     void aCutOffThatMayCoverAnInputWithNoTimeIsFlaggedAfterADismissal() {
         open("A", 0);
         desk.fill("A", "X", 1, "60", 150);
         desk.send(new Dismissal("A", position(), "ann", "it is not in the opening"));
         desk.send(new UnknownTime("A", 0, 200 * SECOND));
 
-        desk.send(CutOff.ofOpening("A", CUT_OFF_NS));
-
-        assertThat(causes("A")).contains(UNDATED_OPENING);
+        assertFlagsOnceMore(CutOff.ofOpening("A", CUT_OFF_NS));
     }
 
     @Test
-    @ExpectedToFail(value = "A dismissal silences later doubts too", withExceptions = AssertionError.class)
+    void soIsACutOffThatCoversTheDismissedFill() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 50);
+        dismiss();
+
+        assertFlagsOnceMore(CutOff.ofOpening("A", CUT_OFF_NS));
+    }
+
+    @Test
+    void butNotOneThatBearsTheDismissalOut() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 150);
+        dismiss();
+
+        desk.send(CutOff.ofOpening("A", CUT_OFF_NS));
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aDismissalOfAFillThatIsDatedAheadDoesNotCoverOneFromBeforeTheLoad() {
+        open("A", 0);
+        desk.rig.apply(new EntryTime(200 * SECOND));
+        desk.fill("A", "X", 1, "60", 5000);
+        dismiss();
+
+        assertFlagsOnceMore(new Fill("s", 1, "A", "", "X", 1, 60 * ONE, LATER_NS));
+    }
+
+    @Test
+    void aDismissalDoesNotCoverALaterLoadWithNoCutOff() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 150);
+        dismiss();
+        desk.clock(400);
+        desk.send(new OpeningPosition("A", "", "Y", 200));
+        assertThat(causes("A")).isEmpty();
+
+        assertFlagsOnceMore(new Fill("s", 1, "A", "", "Y", 1, 60 * ONE, 300 * SECOND));
+    }
+
+    /** Later versions refuse such a split. */
+    @Test
+    void aPriceThatIgnoresASplitWithNoTimeIsFlaggedAfterADismissal() {
+        desk = newDesk(Version.V5);
+        desk.send(new Tick("Y", 60 * ONE, SECOND));
+        desk.rig.apply(account("A", 0), new OpeningPosition("A", "", "Y", 100));
+        desk.fill("A", "Y", 1, "60", 150);
+        dismiss();
+        desk.clock(300);
+        desk.send(new Split("s", 1, "Y", 5, 4, 300 * SECOND, 300 * SECOND));
+        desk.rig.apply(new Activation(Version.V7));
+        assertThat(causes("A")).isEmpty();
+
+        assertFlagsOnceMore(new Tick("Y", 59 * ONE, 301 * SECOND));
+        desk.send(new Tick("Y", 60 * ONE, 302 * SECOND));
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
     void aPositionWithNoCutOffAfterASplitIsFlaggedAfterADismissal() {
         open("A", EARLIER_NS);
         desk.send(new UnknownTime("A", 0, LATER_NS));
         desk.send(new Dismissal("A", position(), "ann", "it is not in the opening"));
         desk.send(new Split("s", 1, "Y", 2, 1, LATER_NS, 200 * SECOND));
 
-        desk.rig.apply(UnknownTime.ofPositions("A"), new OpeningPosition("A", "", "Y", 200));
+        assertFlagsOnceMore(UnknownTime.ofPositions("A"), new OpeningPosition("A", "", "Y", 200));
+    }
 
-        assertThat(causes("A")).contains(UNDATED_OPENING);
+    @Test
+    void soIsEachNewRowThatFollowsASplitThatFollowedItsCutOff() {
+        open("A", EARLIER_NS);
+        desk.send(new Split("s", 1, "Y", 2, 1, 250 * SECOND, 300 * SECOND));
+        desk.tick("Y", "30", 300);
+        desk.send(new OpeningPosition("A", "one", "Y", 200));
+        dismiss();
+
+        assertFlagsOnceMore(new OpeningPosition("A", "two", "Y", 200));
+    }
+
+    /** The inputs flag the account, and once that is dismissed their repeat does not. */
+    private void assertFlagsOnceMore(Input... evidence) {
+        desk.restart();
+        desk.rig.apply(evidence);
+        dismiss();
+        desk.restart();
+        desk.rig.apply(evidence);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    /** Dismisses the flag that the latest input has raised. */
+    private void dismiss() {
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+        desk.send(new Dismissal("A", position(), "ann", "it is not in the opening"));
+        assertThat(causes("A")).isEmpty();
     }
 
     @Test

@@ -9,8 +9,8 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * The fingerprints of the opening positions that came with a cut-off, until each account's first statement. An account's worker
- * can tell a repeated row too, but doubts are raised before it has seen the row.
+ * The fingerprints of the opening positions that came with a cut-off, and of the rows and loads whose time has been questioned, until each
+ * account's next statement. An account's worker can tell a repeated row too, but doubts are raised before it has seen the row.
  */
 public final class DatedRows implements Section {
     /** So many rows are searched one by one. */
@@ -75,6 +75,19 @@ public final class DatedRows implements Section {
             accounts.put(account, of(account).inOrder());
         }
         return of(account).has(row);
+    }
+
+    /** Whether this row or load is questioned for the first time. It is kept as its complement, so it never passes for a dated row. */
+    boolean question(int account, long key) {
+        boolean isFirst = !wasQuestioned(account, key);
+        if (isFirst) {
+            add(account, ~key);
+        }
+        return isFirst;
+    }
+
+    boolean wasQuestioned(int account, long key) {
+        return has(account, ~key);
     }
 
     void drop(int account) {

@@ -30,7 +30,7 @@ import org.shortfall.protocol.ByteWriter;
 
 /**
  * Openings that came with no cut-off. An input that is dated before such an opening was loaded may or may not be in it,
- * so the input is booked, and the account is flagged once. The same goes for a cut-off and an input with no time.
+ * so the input is booked, and the account is flagged once for that load. The same goes for a cut-off and an input with no time.
  */
 public final class UndatedOpenings {
     private static final StoredReason DOUBT = StoredReason.of(Reason.Cause.UNDATED_OPENING);
@@ -133,18 +133,25 @@ public final class UndatedOpenings {
                 setRows(account, OpeningRows.UNDATED);
                 loaded(account, Math.max(state.progress.timeNs(), of(account).statedNs + 1));
                 holders.add(instrument, account);
+                boolean isNew = isNewRow(account, fingerprint, asUndefined);
                 if (latestActionNs > cutOffNs) {
-                    doubt(account, cutOffNs);
+                    doubt(account, cutOffNs, DOUBT, isNew);
                 }
             }
         } else if (latestActionNs > Math.max(cutOffNs, of(account).statedNs)) {
             // The cut-off was sent before that action and this row after it, so a new row may be from a later file.
             if (!datedRows.has(account, fingerprint) && !datedRows.has(account, asUndefined)) {
-                doubt(account, cutOffNs);
+                doubt(account, cutOffNs, DOUBT, isNewRow(account, fingerprint, asUndefined));
             }
         } else if (hasOneCutOff()) {
             datedRows.add(account, fingerprint);
         }
+    }
+
+    private boolean isNewRow(int account, long fingerprint, long asUndefined) {
+        return outlivesDismissals()
+                && datedRows.question(account, fingerprint)
+                && (asUndefined == fingerprint || !datedRows.wasQuestioned(account, asUndefined));
     }
 
     /** Follows each booked trade. A live fill stops at the first comparison. */
@@ -195,7 +202,8 @@ public final class UndatedOpenings {
     private void doubtIfAhead(int account, long timeNs) {
         if (timeNs > latestCredibleNs()) {
             widen(account, new Untimed(0, timeNs));
-            doubt(account, 1, DOUBT.withDetail(Wording.DATED_AHEAD));
+            doubt(account, 1, DOUBT.withDetail(Wording.DATED_AHEAD), true);
+            // This doubt followed a dismissal in earlier versions too.
             state.doubts.raise(account, DOUBT.withDetail(Wording.DATED_AHEAD));
         }
     }
@@ -280,7 +288,7 @@ public final class UndatedOpenings {
             if (state.accounts.isDefined(account)
                     && loadedNs(account) > sentNs - StatedActions.UNDATED_SPLIT_NS
                     && (state.cutOffs.of(account).tradesNs() == 0 || hasUndatedPositions(account))) {
-                doubt(account, 1, DOUBT.withDetail(Wording.PRICE_IGNORED_SPLIT));
+                doubt(account, 1, DOUBT.withDetail(Wording.PRICE_IGNORED_SPLIT), true);
             }
         });
         doubtOpeners.accept(stock);
@@ -316,8 +324,12 @@ public final class UndatedOpenings {
             Known old = of(account);
             long statedNs = Math.max(state.progress.timeNs(), hasOneCutOff() ? old.loadedNs : 0);
             times.put(account, new Known(old.loadedNs, statedNs, old.doubtedFromNs, old.untimed, old.rows));
+            boolean isNew = cutOff.opening()
+                    && cutOff.timeNs() > state.cutOffs.of(account).tradesNs();
             if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
-                doubt(account, cutOff.timeNs());
+                doubt(account, cutOff.timeNs(), DOUBT, isNew);
+            } else if (isNew && old.isDoubted() && cutOff.timeNs() >= old.doubtedFromNs) {
+                doubt(account, old.doubtedFromNs, DOUBT, true);
             } else if (cutOff.withCash()
                     && cutOff.timeNs() < old.doubtedFromNs
                     && !isOutdated(account, cutOff)
@@ -385,9 +397,9 @@ public final class UndatedOpenings {
         long cutOffNs = state.cutOffs.of(account).tradesNs();
         widen(account, time);
         if (time.spans(cutOffNs)) {
-            doubt(account, cutOffNs);
+            doubt(account, cutOffNs, DOUBT, true);
             if (state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
-                // A dismissal answers only for the inputs before it.
+                // This doubt followed a dismissal in earlier versions too.
                 state.doubts.raise(account, DOUBT);
             }
         }
@@ -407,11 +419,7 @@ public final class UndatedOpenings {
         boolean hadBreaks = last.part() > 0 || last.hasBreaks();
         boolean isUnsure = of(account).untimed.spans(closed.tradesNs());
         if (isUnsure && hadBreaks) {
-            doubt(account, closed.tradesNs());
-            if (state.versions.has(RuleChange.REASONS_HOLD_WHOLE_INPUTS)) {
-                // A dismissal answers only for the statements before it.
-                state.doubts.raise(account, DOUBT);
-            }
+            doubt(account, closed.tradesNs(), DOUBT, true);
         } else if (!isUnsure && closed.cashNs() == closed.tradesNs()) {
             endDoubt(account);
         }
@@ -441,22 +449,27 @@ public final class UndatedOpenings {
     private void doubtIfEarlier(int account, long timeNs) {
         long loadedNs = loadedNs(account);
         if (loadedNs != 0 && timeNs < loadedNs - CutOffs.CLOCK_SKEW_NS && state.accounts.isDefined(account)) {
-            doubt(account, Math.max(1, timeNs));
+            doubt(account, Math.max(1, timeNs), DOUBT, outlivesDismissals() && datedRows.question(account, loadedNs));
         }
     }
 
-    private void doubt(int account, long timeNs) {
-        doubt(account, timeNs, DOUBT);
-    }
-
-    private void doubt(int account, long timeNs, StoredReason reason) {
+    /**
+     * A dismissal answers only for what the operator could have seen, so new evidence flags the account again.
+     *
+     * @param isNew false for a repeat, and for a further input from before a load that has been questioned
+     */
+    private void doubt(int account, long timeNs, StoredReason reason, boolean isNew) {
         Known old = of(account);
-        if (!old.isDoubted()) {
+        if (!old.isDoubted() || (isNew && outlivesDismissals())) {
             state.doubts.raise(account, reason);
         }
         if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
             times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed, old.rows));
         }
+    }
+
+    private boolean outlivesDismissals() {
+        return state.versions.has(RuleChange.DISMISSALS_COVER_NO_LATER_OPENING);
     }
 
     private Known of(int account) {
