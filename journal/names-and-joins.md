@@ -40,7 +40,5 @@ Which stock survives must be the same in every shard. During an upgrade, a shard
 
 ## Still open
 
-- A change of symbol with no `type`, between two stocks that were both defined well before the old one split, is a merger. If it was a rename, a later input under the new name that is dated before the split misses it.
-  The inputs are exactly those of a true merger, so only requiring `type` would end this. `JoinsTest` has the case.
 - A renamed contract is never forgotten, and a flat lot is kept. No fix was tried. By reading, the price desk learns of a reused id only from its first name, also across a snapshot, so a forgotten
   alias would go on redirecting ticks. Flat lots are how a late action finds the accounts that once held an instrument.

@@ -615,7 +615,10 @@ class ActionOrderTest {
         desk.send(CutOff.ofOpening("D", 10 * SECOND));
         desk.send(new OpeningPosition("D", "", "X", 100));
         desk.tick("Y", "125", 2);
-        desk.rig.apply(split(1, 4, 5, 50, 100), split(2, 2, 1, 20, 100), new SymbolChange("X", "Y"));
+        desk.rig.apply(
+                split(1, 4, 5, 50, 100),
+                split(2, 2, 1, 20, 100),
+                new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER));
 
         desk.send(account("D", 0));
 
@@ -681,7 +684,9 @@ class ActionOrderTest {
         if (isRenamedFirst) {
             desk.send(new SymbolChange("Y", "NEW"));
         }
-        desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", isRenamedFirst ? "NEW" : "Y"));
+        desk.rig.apply(
+                split(1, 4, 5, 50, 100),
+                new SymbolChange("X", isRenamedFirst ? "NEW" : "Y", 0, SymbolChange.Type.MERGER));
         desk.send(new SymbolChange("Y", "NEW"));
         restart(desk);
 
@@ -760,7 +765,8 @@ class ActionOrderTest {
         assertThat(desk.send(new SymbolChange("X", "Y", statedS * SECOND))).isEqualTo(REFUSED);
         assertThat(doubts(desk, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
 
-        assertThat(desk.send(new SymbolChange("X", "NEW", statedS * SECOND))).isEqualTo(SAVED);
+        assertThat(desk.send(new SymbolChange("X", "NEW", statedS * SECOND, SymbolChange.Type.MERGER)))
+                .isEqualTo(SAVED);
         assertThat(desk.quantity("A", "NEW")).isEqualTo(800);
         assertThat(doubts(desk, "A")).doesNotContain(Reason.Cause.DISPUTED_ACTION);
     }
@@ -797,7 +803,7 @@ class ActionOrderTest {
         desk.rig.apply(dividend(1, "Y", "1", 20), new SymbolChange("Y", "NEW"));
         assertThat(desk.send(new SymbolChange("X", "NEW"))).isEqualTo(REFUSED);
         if (isMerged) {
-            desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "NEW"));
+            desk.rig.apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "NEW", 0, SymbolChange.Type.MERGER));
         }
         long nowS = 200 + daysLater * DAY_S;
         desk.clock(nowS);
@@ -812,7 +818,11 @@ class ActionOrderTest {
     void aFillThatCameBeforeItsSymbolIsBustedInTheSharesFromBeforeAMerger() {
         Fill fill = new Fill("oms", 1, "C", "", "XN", 100, price("100"), 20 * SECOND);
         desk.tick("Y", "125", 2);
-        desk.rig.apply(fill, new SymbolChange("X", "XN"), split(1, 4, 5, 50, 100), new SymbolChange("XN", "Y"));
+        desk.rig.apply(
+                fill,
+                new SymbolChange("X", "XN"),
+                split(1, 4, 5, 50, 100),
+                new SymbolChange("XN", "Y", 0, SymbolChange.Type.MERGER));
         restart(desk);
 
         assertThat(desk.send(new FillBust("oms", 2, fill))).isEqualTo(SAVED);
@@ -825,7 +835,7 @@ class ActionOrderTest {
     private void merge() {
         desk.tick("Y", "125", 2);
         assertThat(desk.rig
-                        .apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "Y"))
+                        .apply(split(1, 4, 5, 50, 100), new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER))
                         .outcomes())
                 .containsOnly(SAVED);
         restart(desk);

@@ -140,7 +140,9 @@ class ChainedMergersTest {
         save(new Dividend("actions", 2, "Y", price("1"), 50 * SECOND));
         desk.tick("Y", "75", 55);
         desk.tick("Z", "100", 55);
-        save(new Split("actions", 3, "Y", 3, 4, 60 * SECOND, 100 * SECOND), new SymbolChange("Y", "Z", 60 * SECOND));
+        save(
+                new Split("actions", 3, "Y", 3, 4, 60 * SECOND, 100 * SECOND),
+                new SymbolChange("Y", "Z", 60 * SECOND, SymbolChange.Type.MERGER));
         restart(desk);
     }
 
@@ -160,7 +162,7 @@ class ChainedMergersTest {
                 desk.tick("X", "140", 20);
                 desk.tick("Y", "70", 20);
                 save(new Split("actions", 1, "X", 2, 1, 40 * SECOND, 100 * SECOND));
-                save(new SymbolChange("X", "Y", 40 * SECOND));
+                save(new SymbolChange("X", "Y", 40 * SECOND, SymbolChange.Type.MERGER));
             }
         }
     }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
@@ -164,14 +163,14 @@ class JoinsTest {
     }
 
     @Test
-    void aMergerOfTwoEstablishedStocksNeedsNoType() {
+    void aMergerOfTwoEstablishedStocksFlagsNobody() {
         long mergedS = 30 * 86_400;
         firm.stocks(100, "OLD");
         firm.stocks(50, "NEW");
         desk.fill("A", "OLD", 10, "100", 900);
         desk.clock(mergedS + 10);
 
-        firm.save(split(1, "OLD", 2, 1, mergedS), new SymbolChange("OLD", "NEW"));
+        firm.save(split(1, "OLD", 2, 1, mergedS), StockDesk.merger("OLD", "NEW", 0));
 
         firm.assertUnflagged("A", "NEW", 20, -1000);
     }
@@ -192,20 +191,40 @@ class JoinsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Two stocks that are both older than a split are taken to merge at its ratio",
-            withExceptions = AssertionError.class)
-    void aRenameWithNoTypeOntoAnOlderNameIsRightOrFlagged() {
+    void aMergerThatOvertakesItsBuyersNewSymbolFlagsTheHoldersUntilItIsSentAgain() {
+        firm.stocks(100, "OLD");
+        firm.stocks(50, "BUYER");
+        desk.fill("A", "OLD", 10, "100", 20);
+        desk.clock(2000);
+        firm.save(split(1, "OLD", 2, 1, 1050));
+
+        assertThat(desk.refusal(StockDesk.merger("OLD", "NEW", 1050))).contains("two defined stocks");
+        firm.save(StockDesk.rename("BUYER", "NEW", 1000));
+        desk.restart();
+        assertThat(firm.flags("A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+        firm.save(StockDesk.merger("OLD", "NEW", 1050));
+        firm.assertUnflagged("A", "NEW", 20, -1000);
+    }
+
+    @Test
+    void aRenameWithNoTypeOntoAnOlderNameFlagsTheHoldersUntilItStatesOne() {
         firm.stocks(100, "OLD");
         firm.stocks(50, "NEW");
+        desk.fill("B", "OLD", 10, "100", 20);
         desk.clock(2000);
-        firm.save(split(1, "OLD", 2, 1, 1050), new SymbolChange("OLD", "NEW", 1100 * SECOND));
+        firm.save(split(1, "OLD", 2, 1, 1050));
+
+        assertThat(desk.refusal(new SymbolChange("OLD", "NEW", 1100 * SECOND))).contains("state type");
+        assertThat(firm.flags("B")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+
+        firm.save(StockDesk.rename("OLD", "NEW", 1100));
         firm.cutOff("A", 10);
         firm.save(opening("A", "NEW", 100));
         firm.complete("A");
 
-        assertThat(desk.quantity("A", "NEW") == 200 || !firm.flags("A").isEmpty())
-                .isTrue();
+        firm.assertUnflagged("A", "NEW", 200, 0);
+        firm.assertUnflagged("B", "NEW", 20, -1000);
     }
 
     @Test

@@ -148,9 +148,17 @@ class LateActionOfBuyerTest {
 
     /** X became NEW at 30 s, and bought Y at 50 s. The two rows arrive in the wrong order, and Y's ratio arrives last. */
     @ParameterizedTest
-    @CsvSource({"0, 0,", "30, 50,", "0, 0, RENAME", "30, 50, RENAME"})
+    @CsvSource({
+        "V6, 0, 0,",
+        "V6, 30, 50,",
+        "V7, 0, 0, MERGER",
+        "V7, 30, 50, MERGER",
+        "V7, 0, 0, RENAME",
+        "V7, 30, 50, RENAME"
+    })
     void aMergerThatOvertookItsBuyersChangeOfSymbolIsFlagged(
-            long renamedS, long mergedS, SymbolChange.@Nullable Type type) {
+            Version version, long renamedS, long mergedS, SymbolChange.@Nullable Type type) {
+        desk = open(version);
         splitXAndKeepItsPrice();
         save(new SymbolChange("Y", "NEW", mergedS * SECOND), new SymbolChange("X", "NEW", renamedS * SECOND, type));
         restart(desk);
@@ -258,7 +266,8 @@ class LateActionOfBuyerTest {
 
     private void mergeAfterASplit(long statedS) {
         splitXAndKeepItsPrice();
-        save(new SymbolChange("X", "Y", statedS * SECOND));
+        SymbolChange.Type type = desk.rig.ledger.version() == Version.V5 ? null : SymbolChange.Type.MERGER;
+        save(new SymbolChange("X", "Y", statedS * SECOND, type));
         assertThat(doubts(desk, "A")).isEmpty();
     }
 

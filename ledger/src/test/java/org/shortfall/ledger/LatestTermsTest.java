@@ -363,8 +363,6 @@ class LatestTermsTest {
     @Test
     void aMergerGivesTheHoldersTheBuyersTerms() {
         save("B kind=stock price=50 long_rate=0.5");
-        assertThat(desk.refusal(new SymbolChange("X", "NOBODY", 0, SymbolChange.Type.MERGER)))
-                .contains("two defined stocks");
 
         assertThat(desk.send(new SymbolChange("X", "B", 0, SymbolChange.Type.MERGER)))
                 .isEqualTo(SAVED);

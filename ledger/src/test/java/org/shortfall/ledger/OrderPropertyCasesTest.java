@@ -75,7 +75,7 @@ class OrderPropertyCasesTest {
     void aTradeInATargetsOptionHasMissedNoSplitOfTheBuyer() {
         save(fill(1, 4, 5), new Split("actions", 9, "Y", 2, 1, 40 * SECOND, 100 * SECOND), split(1, 5, 2, 50, 100));
         desk.tick("X", "60", 51);
-        save(new SymbolChange("X", "Y"), terms(50));
+        save(new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER), terms(50));
 
         save(new FillBust("desk", 1, fill(1, 4, 5)));
 
@@ -88,7 +88,9 @@ class OrderPropertyCasesTest {
         save(fill(1, 4, 5), split(1, 5, 2, 50, 100), terms(50));
         assertThat(desk.send(split(2, 3, 1, 40, 100))).isEqualTo(REFUSED);
         desk.tick("X", "48", 51);
-        save(new Split("actions", 9, "Y", 5, 2, 30 * SECOND, 100 * SECOND), new SymbolChange("X", "Y"));
+        save(
+                new Split("actions", 9, "Y", 5, 2, 30 * SECOND, 100 * SECOND),
+                new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER));
         restart(desk);
 
         assertThat(doubts(desk, "A")).contains(UNSURE_MERGER);

@@ -110,7 +110,7 @@ class ReturningShardTest {
 
     @Test
     void aShardThatLostAMergerGetsItRightWhenItIsLoadedAgain() {
-        Input[] merger = {split(1, 4, 5, 50, 60), new SymbolChange("X", "Y")};
+        Input[] merger = {split(1, 4, 5, 50, 60), new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER)};
         first.rig.apply(new Delivered(decide(60, merger).number()));
 
         decide(70, merger);
@@ -124,9 +124,10 @@ class ReturningShardTest {
     @Test
     void inTheOtherOrderItDoesNotSplitTheBuyerAndFlagsTheHolders() {
         first.rig.apply(new Delivered(
-                decide(60, split(1, 4, 5, 50, 60), new SymbolChange("X", "Y")).number()));
+                decide(60, split(1, 4, 5, 50, 60), new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER))
+                        .number()));
 
-        decide(70, new SymbolChange("X", "Y"), split(1, 4, 5, 50, 60));
+        decide(70, new SymbolChange("X", "Y", 0, SymbolChange.Type.MERGER), split(1, 4, 5, 50, 60));
         carry();
 
         assertThat(second.quantity("B", "Y")).isEqualTo(3000);

@@ -1076,7 +1076,7 @@ components:
         type:
           type: string
           enum: [rename, merger]
-          description: Needed if the new symbol is defined as a stock of its own, with other terms
+          description: Needed if the new symbol is defined as a stock of its own, and has other terms or the old one has split
     Alias:
       type: object
       additionalProperties: false

@@ -386,13 +386,13 @@ final class Author {
 
     private void rename(String id) {
         if (!model.instrument(id).gone) {
-            changeSymbol("renaming", model.instrument(id).name, id + "N");
+            changeSymbol("renaming", model.instrument(id).name, id + "N", null);
             happen(then -> then.instrument(id).name = id + "N");
         }
     }
 
-    private void changeSymbol(String part, String from, String to) {
-        Row row = Row.of("symbol-changes", "instrument", from, "new_symbol", to);
+    private void changeSymbol(String part, String from, String to, String type) {
+        Row row = Row.of("symbol-changes", "instrument", from, "new_symbol", to, "type", type);
         send(part, Way.LOAD, null, row.with("effective", week.has(Week.Trait.DATED_SYMBOL_CHANGES) ? time() : null));
     }
 
@@ -442,7 +442,7 @@ final class Author {
             BigDecimal ratio = model.instrument(target).mark.divide(model.instrument(buyer).mark, 2, HALF_UP);
             split(target, ratio.movePointRight(2).intValueExact(), 100, () -> {
                 happen(then -> then.merge(target, buyer));
-                changeSymbol("merger", model.instrument(target).name, model.instrument(buyer).name);
+                changeSymbol("merger", model.instrument(target).name, model.instrument(buyer).name, "merger");
             });
         }
     }

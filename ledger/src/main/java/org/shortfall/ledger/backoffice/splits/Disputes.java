@@ -110,7 +110,7 @@ public final class Disputes implements Section {
             }
         } else if (verdict.outcome() == Outcome.REFUSED && !isAllowedFor(input, id)) {
             raise(id, input, false);
-            if (input instanceof SymbolChange change) {
+            if (input instanceof SymbolChange change && isStock(change.newSymbol())) {
                 int buyer = state.names.instruments().id(change.newSymbol());
                 Mergers mergers = new Mergers(state);
                 if (mergers.mayHaveCrossed(id, buyer, change)) {
@@ -212,10 +212,21 @@ public final class Disputes implements Section {
             case SymbolChange it
             when (names.symbol(it.newSymbol()).equals(it.newSymbol())
                             || names.id(it.newSymbol()) != names.id(it.instrument()))
-                    && ifOf(names.id(it.newSymbol()), kind -> kind == Kind.STOCK) != Names.UNKNOWN ->
+                    && (isStock(it.newSymbol()) || isStatedMerger(it)) ->
                 ifOf(names.id(it.instrument()), kind -> kind == Kind.STOCK);
             default -> Names.UNKNOWN;
         };
+    }
+
+    private boolean isStock(String name) {
+        return ifOf(state.names.instruments().id(name), kind -> kind == Kind.STOCK) != Names.UNKNOWN;
+    }
+
+    /** A merger can overtake its buyer's definition or change of symbol. A carried one is not refused for that. */
+    private boolean isStatedMerger(SymbolChange change) {
+        return change.type() == SymbolChange.Type.MERGER
+                && !state.propagation.isTaking()
+                && state.versions.has(RuleChange.EVERY_REFUSED_MERGER_IS_DISPUTED);
     }
 
     private int ifOf(int id, Predicate<Kind> suits) {
