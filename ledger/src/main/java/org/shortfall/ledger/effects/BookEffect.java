@@ -400,6 +400,7 @@ public sealed interface BookEffect extends Effect {
             /** The same, but that is not certain. */
             MAY_BE_STATED,
             LACKED,
+            /** It is paid, and doubted. */
             UNKNOWN
         }
 

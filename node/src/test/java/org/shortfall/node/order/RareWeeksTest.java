@@ -33,7 +33,6 @@ class RareWeeksTest {
     }
 
     @Test
-    @ExpectedToFail("Only a statement that follows the dividend's row adds it to an opening's cash.")
     void aDividendFromBeforeTheOpeningCountsThoughItComesAfterAStatement() {
         assertThat(AnyOrderTest.run(3001348).failures()).isEmpty();
     }

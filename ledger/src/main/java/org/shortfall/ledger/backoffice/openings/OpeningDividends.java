@@ -107,6 +107,10 @@ public record OpeningDividends(Sections state, Effects effects) {
                 .filter(account ->
                         state.accounts.isDefined(account) && hasDismissedSince(account, instrument, exTimeNs))
                 .forEach(account -> doubtUncounted(account, instrument, dividend));
+        // A statement puts the unpaid dividends into the cash, so one that came before this row has left it out.
+        BitSet stated = state.statedActions.accounts(account -> opened.get(account)
+                && state.cutOffs.of(account).cashNs()
+                        > state.history.of(account).openedNs());
         BitSet paying = new BitSet();
         paying.set(instrument);
         effects.toHolders(new BookEffect.LackedDividend(
@@ -114,7 +118,8 @@ public record OpeningDividends(Sections state, Effects effects) {
                 dividend,
                 terms,
                 state.instruments.get(instrument).terms().currency(),
-                (account, _, _) -> opened.get(account) ? Lack.MAY_BE_STATED : Lack.HAS_IT,
+                (account, _, _) ->
+                        stated.get(account) ? Lack.UNKNOWN : opened.get(account) ? Lack.MAY_BE_STATED : Lack.HAS_IT,
                 state.statedActions.doubt(Reason.Cause.DIVIDEND_IN_OPENING, instrument, exTimeNs),
                 // A statement that opens an account books its positions as fills at no price.
                 state.recentFills.since(exTimeNs, paying).stream()
