@@ -7,3 +7,5 @@
 - **Test:** `ValuesInTimeTest.aStrikeThatCameEarlyBeforeTheUpgradeWaitsForItsSplit`.
 - **Cost:** One pass over the instruments at the upgrade.
 - **Not mended:** The upgrade lowers an override that was stated again after its dividend. Under version 6 only the deciding shard kept the later time, so using it would give the shards different marks.
+- **Still open:** A tester of the operator's tools (a model) showed that terms which version 6 took ahead of an uneven split or a special dividend flag nobody: a false shortfall of 718,000.
+  Version 6 did not record when an option's terms last changed. No fix was tried. `ValuesInTimeTest.soDoesOneThatCameBeforeTheUpgrade` is expected to fail.

@@ -204,6 +204,29 @@ class TwinAccountsTest {
         shards.second.rig.apply(new Restoration(RECOVERED_S));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostOptionThatOwesTermsKeepsARecoveryOpenUntilItIsAdjustedOrConfirmed(boolean isAdjusted) {
+        ShardPair shards = new ShardPair();
+        String put = "P kind=put underlying=X strike=120 price=25 expiry=1970-06-19 stated_at=";
+        Input dividend = new Dividend("dividends", 1, "X", 20 * ONE, 20 * SECOND);
+        shards.decide(10, Rows.terms(put + 10));
+        shards.decide(30, dividend);
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        sendAgain(shards, Stream.of(dividend, Rows.terms(put + 200)));
+        assertThat(objection(shards).orElseThrow()).contains("settlement of P.");
+
+        sendAgain(
+                shards,
+                Stream.of(
+                        isAdjusted
+                                ? ContractDesk.adjustment("P", null, "100", null, 20, 300)
+                                : new PriceConfirmation("P", "kim", "its terms stand", 300 * SECOND)));
+        assertThat(objection(shards)).isEmpty();
+    }
+
     @Test
     void anExceptionThatOneShardCannotFlagDoesNotCount() {
         ShardPair shards = new ShardPair();

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Expiry;
@@ -355,6 +356,35 @@ class ValuesInTimeTest {
         old.clock(500);
         assertThat(ContractDesk.terms(old, "C")).isEqualTo("C 55 x100");
         assertThat(old.equity("A")).isEqualByComparingTo("-500");
+    }
+
+    @Test
+    void aDeliverableThatComesAheadOfAReverseSplitFlagsItsHolders() {
+        assertEarlyDeliverableIsFlagged(VERSION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Version 6 did not record when an option's terms last changed",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatCameBeforeTheUpgrade() {
+        assertEarlyDeliverableIsFlagged(Version.V6);
+    }
+
+    private static void assertEarlyDeliverableIsFlagged(Version version) {
+        Desk old = new Desk(
+                version,
+                row("X kind=stock price=100"),
+                row(CALL),
+                account("A", 0),
+                new OpeningPosition("A", "", "C", -1));
+        old.clock(100);
+        old.rig.apply(split(1, 1, 10, 500, 100), row("C deliverable=10 stated_at=90"));
+        if (version != VERSION) {
+            old.rig.apply(new Activation(VERSION));
+        }
+
+        assertThat(ContractDesk.doubts(old, "A")).contains(Cause.UNADJUSTED_OPTION);
     }
 
     @Test

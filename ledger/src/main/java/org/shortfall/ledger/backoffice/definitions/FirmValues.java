@@ -86,12 +86,15 @@ public final class FirmValues {
         Instrument terms = state.instruments.given(id);
         Object vector = state.instruments.get(id).scenarios();
         List<String> formerOwners = formerOwners(state, id, name);
+        // An option that is defined again after its stock's action looks like one that was listed in the new terms.
+        boolean owesTerms = state.owedTerms.has(id);
         instruments.put(name, () -> {
             InstrumentChange row = InstrumentChange.of(terms);
             Restatements restatements = new Restatements(state);
             return List.of(
                     name,
                     formerOwners,
+                    owesTerms,
                     COMPARED.stream()
                             .map(column -> restatements.meaning(column, row))
                             .toList(),
