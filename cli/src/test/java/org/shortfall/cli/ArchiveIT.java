@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -42,7 +43,7 @@ class ArchiveIT {
         Path archive = temp.resolve("archive/a1");
         List<Node> nodes = startWithFrequentSnapshots(folder);
         long early;
-        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
+        try (ShortfallClient client = client(folder)) {
             client.submit(Account.complete("EARLY", Method.RULES, BigDecimal.valueOf(100)))
                     .join();
             early = deposit(client, 1, 23).tag().position();
@@ -69,7 +70,7 @@ class ArchiveIT {
         ClusterFolder folder = withArchive(temp);
         List<Node> nodes = startWithFrequentSnapshots(folder);
         Path identity = temp.resolve("archive/a1/identity");
-        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
+        try (ShortfallClient client = client(folder)) {
             client.submit(Account.complete("EARLY", Method.RULES, BigDecimal.valueOf(100)))
                     .join();
             long early = deposit(client, 1, 23).tag().position();
@@ -112,6 +113,12 @@ class ArchiveIT {
         } finally {
             System.clearProperty(SNAPSHOT_EVERY);
         }
+    }
+
+    /** Its first call waits for the shard's first election. */
+    private static ShortfallClient client(ClusterFolder folder) {
+        return ShortfallClient.open(
+                ClientOptions.of(folder, "a", folder.adminToken()).withTimeout(Duration.ofMinutes(1)));
     }
 
     private static Answer deposit(ShortfallClient client, long sequence, long amount) {

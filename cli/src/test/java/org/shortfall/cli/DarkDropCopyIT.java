@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,13 @@ class DarkDropCopyIT {
         venue.close();
         Thread.sleep(FLAGGED_WITHIN);
         expect("close", sites);
-        assertThat(cluster.output("doubts")).contains("No doubt is open");
+        // A stall makes the feed late for a moment, and that is listed too.
+        assertThat(Shell.await(
+                        "a fresh list",
+                        () -> cluster.output("doubts"),
+                        list -> list.contains("incomplete")
+                                || !list.toLowerCase(Locale.ROOT).contains("stale")))
+                .contains("No doubt is open");
         assertThat(cluster.recomputed(dark.name))
                 .containsExactlyInAnyOrderElementsOf(
                         figures.at("close").stream().map(Row::csv).toList());

@@ -127,13 +127,20 @@ final class DaySite implements AutoCloseable {
     }
 
     int statusOf(String path) throws Exception {
-        return statusOf(path, folder.adminToken());
+        return statusOf(request(path));
     }
 
-    int statusOf(String path, String apiToken) throws Exception {
-        HttpRequest request =
-                request(path).setHeader("Authorization", "Bearer " + apiToken).build();
-        return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    /** The first status that is not "try again". */
+    int settledStatusOf(String path, String apiToken) throws Exception {
+        return Shell.await(
+                path,
+                () -> statusOf(request(path).setHeader("Authorization", "Bearer " + apiToken)),
+                status -> status != 503);
+    }
+
+    private int statusOf(HttpRequest.Builder request) throws Exception {
+        return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                .statusCode();
     }
 
     /** The type of the first server-sent event, other than a heartbeat, after this cursor. */

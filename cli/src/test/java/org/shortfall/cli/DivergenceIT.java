@@ -51,6 +51,9 @@ class DivergenceIT {
             while (deposits < 12) {
                 deposit();
             }
+            // The deposits needed only the other two nodes.
+            Shell.output(
+                    "get", "A", "--site", "c", "--cluster", cluster.folder().path());
             node.stop();
             forge(data, node);
             node.start();

@@ -2,8 +2,6 @@ package org.shortfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,6 +19,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
+import org.shortfall.provision.Topologies;
 
 /** Drop copies, busts and corrections on real processes, set up as the manual says. ACME is at 50. */
 @Tag("network")
@@ -40,27 +39,25 @@ class DropCopyIT {
         nodes.output("fix-session", "old", "--resends=true", "--hours=none", "--sender", "OLD", "--fix-version", "4.2");
         nodes.output("fix-session", "new", "--resends=true", "--hours=none", "--sender", "NEW");
         Path password = Files.writeString(nodes.path.resolve("exchange.password"), "sesame");
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            nodes.output(
-                    "fix-session",
-                    "exchange",
-                    "--resends=true",
-                    "--hours=none",
-                    "--sender",
-                    "EXCHANGE",
-                    "--host",
-                    "127.0.0.1",
-                    "--port",
-                    "" + free.getLocalPort(),
-                    "--nodes",
-                    "b1",
-                    "--reconnect",
-                    "1",
-                    "--password-file",
-                    password.toString(),
-                    "--tag",
-                    "57=G");
-        }
+        nodes.output(
+                "fix-session",
+                "exchange",
+                "--resends=true",
+                "--hours=none",
+                "--sender",
+                "EXCHANGE",
+                "--host",
+                "127.0.0.1",
+                "--port",
+                Topologies.freeBasePort(),
+                "--nodes",
+                "b1",
+                "--reconnect",
+                "1",
+                "--password-file",
+                password.toString(),
+                "--tag",
+                "57=G");
         cluster = ClusterFolder.open(nodes.path);
         nodes.up();
         nodes.load("instruments", "instrument,kind,price\nACME,stock,50");
@@ -123,14 +120,13 @@ class DropCopyIT {
                 Counterparty.listen(cluster.config().fixSessions().getLast(), null)) {
             exchange.send(Messages.buying("4.4", "DIALLED", "ACME").fill("E", 4, "49"));
             exchange.awaitSaved();
-            assertThat(get("b1", "/readyz").body()).contains("{\"source\":\"exchange\",\"state\":\"booking\"");
+            assertThat(readiness("b1")).contains("{\"source\":\"exchange\",\"state\":\"booking\"");
             exchange.vanish();
         }
         assertAccount("DIALLED", "4.00,50.00");
         Shell.await("the drop to show", () -> metrics("b1").contains("{sender=\"EXCHANGE\",state=\"dropped\"} 1.0"));
         assertThat(get("b1", "/readyz/fix").statusCode()).isEqualTo(503);
-        assertThat(get("b1", "/readyz").statusCode()).isEqualTo(200);
-        assertThat(get("b1", "/readyz").body()).contains("degraded", "no Logout");
+        assertThat(readiness("b1")).contains("degraded", "no Logout");
     }
 
     @Test
@@ -179,6 +175,16 @@ class DropCopyIT {
                 .filter(line -> line.startsWith(series))
                 .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
                 .sum();
+    }
+
+    /** A node is not ready during an election, which a starved machine brings at any time. No session may be the cause. */
+    private static String readiness(String node) throws Exception {
+        HttpResponse<String> reply = Shell.await(
+                node + " to be ready",
+                () -> get(node, "/readyz"),
+                any -> any.statusCode() != 503 || any.body().contains("FIX session"));
+        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+        return reply.body();
     }
 
     private static String metrics(String node) throws Exception {

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -64,6 +68,8 @@ class OutagesIT {
         start("b1", "", _ -> {});
         start("c1", "", _ -> {});
         expectSaved("BEFORE");
+        // A node opens this port last, and the other two may have saved that by themselves.
+        Shell.await("a1 to be ready", () -> isReady("a1"));
         List<Socket> idle = new ArrayList<>();
         try {
             while (idle.size() < 700) {
@@ -123,6 +129,16 @@ class OutagesIT {
         start("a1", "", _ -> {});
         Shell.await("the start", () -> log("a1").contains("runs Shortfall"));
         assertThat(permissions(data)).isEqualTo("rwxr-x---");
+    }
+
+    private boolean isReady(String node) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(config.url(config.node(node)) + "/readyz"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException notListening) {
+            return false;
+        }
     }
 
     private static String permissions(Path path) throws IOException {

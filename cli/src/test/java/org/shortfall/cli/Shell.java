@@ -54,7 +54,11 @@ final class Shell {
 
     /** The first of an attempt's results that is as wanted. */
     static <T> T await(String what, Callable<T> attempt, Predicate<T> wanted) throws Exception {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        return await(what, PATIENCE, attempt, wanted);
+    }
+
+    static <T> T await(String what, Duration patience, Callable<T> attempt, Predicate<T> wanted) throws Exception {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
         while (true) {
             T result = attempt.call();
             if (wanted.test(result)) {

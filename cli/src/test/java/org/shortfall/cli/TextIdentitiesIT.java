@@ -89,7 +89,7 @@ class TextIdentitiesIT {
         start(1);
         Path instruments =
                 Files.writeString(temp.resolve("instruments.csv"), "instrument,kind,price,feed\nACME,stock,2,manual");
-        output("load", "instruments", instruments, "--cluster", cluster);
+        output("load", "instruments", instruments, "--timeout", 60, "--cluster", cluster);
         try (ShortfallClient client = client()) {
             IntStream.range(0, ACCOUNTS)
                     .forEach(i -> client.submit(new Account("A" + i, Method.RULES, BigDecimal.ZERO))

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Topologies;
@@ -27,6 +29,9 @@ import org.shortfall.provision.Topologies;
 /** A loopback cluster made by {@code init} and run by {@code up}. Closing it kills every process that it started. */
 final class UpCluster implements AutoCloseable {
     static final List<String> SITES = List.of("a", "b", "c");
+
+    /** The voters' JVMs share the cores, so 18 of them take three times as long to start as six. */
+    private static final Duration START_OF_A_VOTER = Duration.ofSeconds(10);
 
     final Path path;
 
@@ -62,7 +67,13 @@ final class UpCluster implements AutoCloseable {
 
     /** {@code up} says "ready" once every node serves, but a test may go on to kill one, so their votes must count too. */
     void awaitUp() throws Exception {
-        Shell.await("the cluster", () -> !up.isAlive() || upLog().contains("is ready"));
+        ClusterConfig config = ClusterFolder.open(path).config();
+        int voters = config.nodes().size() + config.witnesses().size();
+        Shell.await(
+                "the cluster",
+                START_OF_A_VOTER.multipliedBy(Math.max(6, voters)),
+                this::upLog,
+                log -> !up.isAlive() || log.contains("is ready"));
         up.children().forEach(processes::add);
         notePids();
         assertThat(upLog()).contains("is ready");

@@ -38,7 +38,7 @@ import quickfix.Message;
 import quickfix.field.MsgType;
 
 /** This build's nodes on a folder that each release wrote. See the README beside it. */
-@Timeout(240)
+@Timeout(400)
 @Tag("network")
 class UpgradeIT {
     private static final Path RELEASES = Shell.ROOT.resolve("cli/src/test/resources/released-cluster");
@@ -72,16 +72,16 @@ class UpgradeIT {
             try (DaySite opened = new DaySite(folder, "b")) {
                 site = opened;
                 aDropCopyThatHadNotLoggedOutIsMissed(version);
+                bothShardsTakeTheNewRules();
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold(version);
                 repeatsChangeNoFigure(version);
                 oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
-                assertThat(cluster.output("status"))
-                        .contains("Shard 2 follows version " + Version.CURRENT.number() + " of the rules.");
             }
             List<String> exported = cluster.exported("a");
+            cluster.awaitFiles("a1", "b1", "c1", "a2", "b2", "c2");
             cluster.down();
             filesRecomputeToOldAndNewFigures(exported);
         }
@@ -107,6 +107,14 @@ class UpgradeIT {
             Shell.await(account + "'s flag", () -> answer(account).toString(), it -> it.contains("gap " + gap));
         }
         cluster.output("dismiss", "--gap", gap, "--reason", "it has sent nothing since");
+    }
+
+    /** That follows the start of the last node, and {@code status} tells it only of a shard that serves at that moment. */
+    private void bothShardsTakeTheNewRules() throws Exception {
+        for (int shard : new int[] {1, 2}) {
+            String line = "Shard %d follows version %d of the rules.".formatted(shard, Version.CURRENT.number());
+            Shell.await(line, () -> cluster.output("status"), status -> status.contains(line));
+        }
     }
 
     private void recordedCallsHaveTheSameReplies() throws Exception {
@@ -143,9 +151,9 @@ class UpgradeIT {
 
     private void tokensAndCursorsHold(String version) throws Exception {
         String read = "/v1/accounts/FUND?after=" + record.get("token").asText();
-        assertThat(site.statusOf(read, secret("reader"))).isEqualTo(200);
-        assertThat(site.statusOf(read, secret("venue"))).isEqualTo(hasScopes(version) ? 403 : 401);
-        assertThat(site.statusOf(read, secret("leaver"))).isEqualTo(401);
+        assertThat(site.settledStatusOf(read, secret("reader"))).isEqualTo(200);
+        assertThat(site.settledStatusOf(read, secret("venue"))).isEqualTo(hasScopes(version) ? 403 : 401);
+        assertThat(site.settledStatusOf(read, secret("leaver"))).isEqualTo(401);
         assertThat(site.firstEventAfter(record.get("cursor").asText())).isIn("gap", "enter", "leave", "flag");
     }
 
