@@ -112,6 +112,24 @@ class RecoveredNamesTest {
         assertAlike("Y");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The latest row defines only the new symbol, so inputs under the old one wait for good",
+            withExceptions = AssertionError.class)
+    void aPriceUnderItsFormerSymbolComesBackFromItsLatestRow() {
+        List<Input> lost = List.of(new Tick("N", price("80"), 25 * SECOND), rename("N", "Y", 30));
+        shards.decide(10, Rows.terms("N kind=stock price=100 stated_at=10"));
+        first.fill("A", "N", 10, "100", 20);
+        lose(lost);
+
+        send(lost.getLast());
+        send(Rows.terms("Y kind=stock price=100 stated_at=65"));
+        send(lost.getFirst());
+        second.fill("A", "Y", 10, "100", 20);
+
+        assertAlike("Y");
+    }
+
     private void renameSplitAndRecover(long sentS) {
         shards.decide(sentS, rename("X", "Y", 30), split(sentS));
         first.clock(62);

@@ -25,7 +25,11 @@ public final class WarmUp {
     private final AtomicLongArray watermarksNs = new AtomicLongArray(Limits.MAX_FEEDS);
     private volatile long sweptEpoch;
     private boolean caughtUp;
-    private long caughtUpAtNs;
+    private long reviewedAtNs;
+
+    /** Only time in touch counts. A stall does not reset it, or a node that stalls often would never be ready. */
+    private long waitedNs;
+
     private long steadySinceNs;
 
     public WarmUp(Freshness freshness, ReplicaState progress, Clock clock) {
@@ -55,16 +59,18 @@ public final class WarmUp {
             caughtUp = false;
             return;
         }
-        if (!caughtUp) {
+        if (caughtUp) {
+            waitedNs += nowNs - reviewedAtNs;
+        } else {
             caughtUp = true;
-            caughtUpAtNs = nowNs;
             steadySinceNs = nowNs;
         }
+        reviewedAtNs = nowNs;
         if (freshness.ageMs(sweptEpoch, liveFeeds()) > Limits.FRESH_MS) {
             steadySinceNs = nowNs;
         }
         // Code that has never run stalls often, so one fresh moment says little.
-        if (nowNs - steadySinceNs >= Timing.FRESH_NS || nowNs - caughtUpAtNs >= PATIENCE_NS) {
+        if (nowNs - steadySinceNs >= Timing.FRESH_NS || waitedNs >= PATIENCE_NS) {
             progress.setWarm();
         }
     }
