@@ -7,4 +7,12 @@
 - **Test:** `CorrectedChargesTest`.
 - **Cost:** Nothing for a fill. A flat fee that such a correction leaves out needs a dismissal.
 - **Tried:** Taking an overtaken correction's quantity as unknown flagged sound reports that came out of order. A capture that repeats a corrected trade was flagged too, until its details gave its figures.
-- **Still open:** A charge in percent outlasts a correction of the price alone. Its basis would have to go into each fill's columns and notes. `soItIsIfThePriceChangesUnderAPercentage` is expected to fail.
+
+## A charge in percent outlasted a correction of the price
+
+- **Cause:** A charge was kept as an amount, with no sign that it was a percentage.
+- **Fix:** A report's details name the sorts that are in percent, and the shard notes them. Another price then flags the account until the sort is stated again, or NetMoney bears it out. So does a percentage in an order's total. The amount is not reckoned anew, since the venue has not said that it changed. Version 6 kept no such sign, so any commission or fee from before the upgrade counts as a percentage.
+- **Also found, by reading:** A total's charges went to the end of their batch, behind a correction that stated none. That correction then flagged nobody, even for another quantity. Charges now keep their place in any batch with a bust or correction.
+- **Test:** `CorrectedChargesTest`, and `SoundReportsTest.butAPercentageFromThenMustBeFlagged`.
+- **Cost:** The columns of version 6 have no room for the sign. A fill with a charge in percent now goes as two inputs and leaves one more note, which was not timed. Other fills pay nothing.
+- **Wrong guess:** `Versions.upgrade()` seemed to give the time of the last upgrade, but it gives that to version 6.

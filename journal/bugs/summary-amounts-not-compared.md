@@ -7,4 +7,4 @@
 - **Test:** `DeclaredSpreadsTest.legsMustAddUpToTheirSummarysPriceOrAverageIt` and the two tests after it. `ModelSpreads` and two fixtures had arbitrary net prices, and now state true ones.
 - **Cost:** Nothing for an outright fill. A spread that is quoted as a change from its settlement price, as a pack is, flags its account.
 - **Tried:** Always allowing a multiplier of 100 hid a wrong amount on a pair of stocks. It is now allowed only where the legs do not name two defined instruments.
-- **Still open:** With `both`, a sound summary is now flagged if its NetMoney includes charges that only its legs state. The check stays, since without it a charge can be missing with no flag. `SoundReportsTest` has the expected failures.
+- **Regression:** With `both`, the check [flagged sound summaries](sound-spreads-flagged.md).

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
@@ -40,6 +40,14 @@ class CorrectedChargesTest {
             12=2|137=10,       32=1|118=62,         false
             12=1|13=1,         32=1000,             true
             12=1|13=1,         31=51,               false
+            12=0.1|13=2,       31=51|12=0.1|13=2,   false
+            12=0.1|13=2,       31=51|118=560,       false
+            12=0.1|13=2,       31=51|118=561,       true
+            12=0.1|13=2,       31=50,               false
+            12=0|13=2,         31=51,               false
+            31=0|12=0.1|13=2,  31=51,               true
+            137=0.1|891=2,     31=51|12=1,          true
+            12=2|137=0.1|891=2, 31=51|137=51,       false
             159=10,            55=OAK,              true
             157=120|159=10,    157=3,               true
             157=120|159=10,    157=3|159=1,         false
@@ -51,9 +59,35 @@ class CorrectedChargesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A charge is kept as an amount, without its basis", withExceptions = AssertionError.class)
     void soItIsIfThePriceChangesUnderAPercentage() {
         theAccountIsFlaggedIfTheCorrectionOutdatesACharge("12=0.1|13=2", "31=51", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1C", "C1", "2AC", "2CA", "A2C", "0CA", "C01"})
+    void whicheverReportStatesThePercentageAndWheneverItComes(String order) {
+        String made = "|60=" + ModelTrades.TIME.format(time.now());
+        for (char letter : order.toCharArray()) {
+            book(
+                    switch (letter) {
+                        case '0' -> "17=1" + made;
+                        case '1' -> "17=1|12=0.1|13=2" + made;
+                        case '2' -> "17=1|12=50" + made;
+                        case 'A' -> "35=AE|571=R|17=1|12=0.1|13=2" + made;
+                        default -> "17=C|150=G|19=1|31=51";
+                    });
+        }
+        assertThat(isFlagged()).isTrue();
+        book("17=D|150=G|19=C|31=51|12=0.1|13=2");
+        assertThat(cluster.shardOf(ACCOUNT).margin(ACCOUNT).reasons()).isEmpty();
+        assertThat(cluster.shardOf(ACCOUNT).figures(ACCOUNT)).containsEntry(LedgerShard.CASH, -561L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12=0.1|13=2, 31=51, true", "12=50, 31=51, false", "12=50, 32=1, true"})
+    void aTotalIsOutdatedByACorrectionInItsOwnBatch(String charged, String corrected, boolean isFlagged) {
+        book("17=1", "17=T|150=B|39=B|32=0|31=0|14=10|6=50|" + charged, "17=C|150=G|19=1|" + corrected);
+        assertThat(isFlagged()).isEqualTo(isFlagged);
     }
 
     @ParameterizedTest
@@ -89,10 +123,11 @@ class CorrectedChargesTest {
         return cluster.shardOf(ACCOUNT).margin(ACCOUNT).incomplete();
     }
 
-    private void book(String fields) {
+    private void book(String... batch) {
         time.pass(Duration.ofMillis(10));
         String usual =
                 "35=8|37=O|150=F|55=ELM|54=1|32=10|31=50|1=" + ACCOUNT + "|60=" + ModelTrades.TIME.format(time.now());
-        booker.book(List.of(Texts.message(usual, fields))).join();
+        booker.book(Stream.of(batch).map(fields -> Texts.message(usual, fields)).toList())
+                .join();
     }
 }

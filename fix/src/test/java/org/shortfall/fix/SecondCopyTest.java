@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.SessionHours;
 
@@ -101,6 +102,38 @@ class SecondCopyTest {
         trade(5);
         time.pass(A_WHILE);
         cluster.assertExactUnlessFlagged(trades);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The other copy's span begins at its own Logon, which was a moment later",
+            withExceptions = AssertionError.class)
+    void theOlderCopyMayDieBeforeItHasFirstCaughtUp() {
+        killOneRightAfterBothLogons(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A copy that has proved nothing yet is not covered by the other",
+            withExceptions = AssertionError.class)
+    void soMayTheNewerOneIfTradesCameBetweenTheLogons() {
+        killOneRightAfterBothLogons(false);
+    }
+
+    private void killOneRightAfterBothLogons(boolean olderDies) {
+        declare("second", true, SessionHours.ALWAYS);
+        SimulatedNode older = cluster.logOn(first, "a1");
+        trade(olderDies ? 0 : 5);
+        SimulatedNode newer = cluster.logOn(second, "c1");
+        (olderDies ? older : newer).kill();
+        trade(5);
+        time.pass(A_WHILE);
+        for (String account : ACCOUNTS) {
+            if (!cluster.shardOf(account).figures(account).equals(trades.figures(account))) {
+                throw new IllegalStateException("the flag would be true, as " + account + " has other figures");
+            }
+        }
+        assertThat(cluster.otherFlags(trades)).isEmpty();
     }
 
     @Test

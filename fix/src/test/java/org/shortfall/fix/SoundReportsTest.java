@@ -48,17 +48,23 @@ class SoundReportsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A leg counts towards its summary with the quantity that it first had",
-            withExceptions = AssertionError.class)
     void aLegThatIsCorrectedUpToItsSummarysQuantity() {
+        start("both");
+        book("17=S" + SUMMARY, "17=1|442=2|32=4", "17=2|442=2" + SECOND_LEG, correcting("1"));
+        assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A fill's order is kept only if it is a marked leg or has charges",
+            withExceptions = AssertionError.class)
+    void anUnmarkedLegThatIsCorrectedUpToItsSummarysQuantity() {
         start("both");
         book("17=S" + SUMMARY, "17=1|32=4", "17=2" + SECOND_LEG, correcting("1"));
         assertQuiet();
     }
 
     @Test
-    @ExpectedToFail(value = "No report says which fills a summary covers", withExceptions = AssertionError.class)
     void aChargedSummaryThatIsCorrectedWithBothItsLegs() {
         start("both");
         book(
@@ -86,13 +92,52 @@ class SoundReportsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A summary's NetMoney is compared only with the charges that it states itself",
-            withExceptions = AssertionError.class)
     void aSummaryWhoseNetMoneyIncludesTheChargesOfItsLegs() {
         start("both");
         book("17=1|442=2|12=1|118=501", "17=2|442=2|12=1|118=509" + SECOND_LEG, "17=S|15=USD|118=8" + SUMMARY);
         assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only an OrderID ties a leg's charges to its summary",
+            withExceptions = AssertionError.class)
+    void andOneWhoseLegsHaveOrdersOfTheirOwn() {
+        start("both");
+        book("17=1|37=U|442=2|12=1", "17=2|37=V|442=2|12=1" + SECOND_LEG, "17=S|15=USD|118=8" + SUMMARY);
+        assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "NetMoney has no sign, so the charges are taken to be the least that explain it",
+            withExceptions = AssertionError.class)
+    void andOneWhoseLegsAreChargedMoreThanItBringsIn() {
+        start("both");
+        book("17=1|442=2|12=6", "17=2|442=2|12=6" + SECOND_LEG, "17=S|15=USD|118=2" + SUMMARY);
+        assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Version 6 did not note which charges were percentages",
+            withExceptions = AssertionError.class)
+    void aFlatChargeFromBeforeTheUpgradeThatACorrectionOfThePriceLeavesOut() {
+        correctAPriceAfterTheUpgrade("12=2");
+        assertQuiet();
+    }
+
+    @Test
+    void butAPercentageFromThenMustBeFlagged() {
+        correctAPriceAfterTheUpgrade("12=0.1|13=2");
+        assertThat(cluster.shardOf(ACCOUNT).margin(ACCOUNT).incomplete()).isTrue();
+    }
+
+    private void correctAPriceAfterTheUpgrade(String charges) {
+        start("legs", Version.V6);
+        book("17=1|" + charges);
+        cluster.shards.forEach(LedgerShard::upgrade);
+        book(correcting("1") + "|31=51");
     }
 
     @Test

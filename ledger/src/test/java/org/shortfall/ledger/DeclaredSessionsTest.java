@@ -140,7 +140,8 @@ class DeclaredSessionsTest {
                 "O",
                 true,
                 null,
-                List.of(ReportDetails.DueLeg.UNKNOWN, ReportDetails.DueLeg.UNKNOWN)));
+                List.of(ReportDetails.DueLeg.UNKNOWN, ReportDetails.DueLeg.UNKNOWN),
+                null));
         assertThat(gapsAt(nowS + 3)).isEmpty();
         assertThat(gapsAt(nowS + 2)).containsExactly("the spreads of order O of source drop (1970-01-01)");
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param subject the instrument and side of an order's total, as some venues number their orders by instrument; or the
  *     figures of a capture, which may repeat its trade as a correction has left it
  * @param legs the fills of this account that a summary stands for, if each is reported by itself
+ * @param inPercent each {@linkplain Charge#sort sort} of its charges that is reckoned on the price; null if none is
  */
 public record ReportDetails(
         ExecutionId id,
@@ -28,7 +29,10 @@ public record ReportDetails(
         ReportedFigures subject,
 
         @Added(since = Version.V7, dispensable = true) @Nullable
-        List<DueLeg> legs)
+        List<DueLeg> legs,
+
+        @Added(since = Version.V7, dispensable = true) @Nullable
+        List<String> inPercent)
         implements Input.ForAccount {
     public static final int MOST_CHARGES = 32;
 
@@ -50,6 +54,11 @@ public record ReportDetails(
         charges = List.copyOf(charges);
         Limits.whole("the number of legs", legs == null ? 0 : legs.size(), 0, ExecutionId.MOST_LEGS);
         legs = legs == null ? null : List.copyOf(legs);
+        if (inPercent != null) {
+            Limits.whole("the number of charges in percent", inPercent.size(), 0, MOST_CHARGES);
+            inPercent.forEach(sort -> Limits.name("a charge's sort", sort));
+            inPercent = List.copyOf(inPercent);
+        }
         Limits.whole("the length of an order's id", order == null ? 0 : order.length(), 0, OrderFill.MAX_ORDER_LENGTH);
     }
 
@@ -61,13 +70,17 @@ public record ReportDetails(
             @Nullable Busted busted,
             @Nullable String order,
             boolean isOfSummary) {
-        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null, null);
+        this(id, isOfTrade, charges, namesNoKind, busted, order, isOfSummary, null, null, null);
     }
 
     /** For a report that names no order. */
     public ReportDetails(
             ExecutionId id, boolean isOfTrade, List<Charge> charges, boolean namesNoKind, @Nullable Busted busted) {
         this(id, isOfTrade, charges, namesNoKind, busted, null, false);
+    }
+
+    public boolean isInPercent(Charge charge) {
+        return inPercent != null && inPercent.contains(charge.sort());
     }
 
     @Override

@@ -101,7 +101,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                 case "2" -> amount.multiply(gross(own, Field.COMM_CURRENCY));
                 default -> throw own.invalid(Field.COMM_TYPE, "per unit, a percentage or absolute");
             };
-            add(byKind, COMMISSION, own.text(Field.COMM_CURRENCY), amount);
+            add(
+                    byKind,
+                    COMMISSION,
+                    own.text(Field.COMM_CURRENCY),
+                    amount,
+                    isPercentage(own, Field.COMMISSION, Field.COMM_TYPE));
         }
         for (Tags fee : fees(where(Field.MISC_FEE_AMT))) {
             BigDecimal amount = fee.number(Field.MISC_FEE_AMT);
@@ -115,11 +120,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                     byKind,
                     (Charge.FEE + " " + fee.text(Field.MISC_FEE_TYPE)).strip(),
                     fee.text(Field.MISC_FEE_CURR),
-                    amount);
+                    amount,
+                    isPercentage(fee, Field.MISC_FEE_AMT, Field.MISC_FEE_BASIS));
         }
         if (where(Field.ACCRUED_INTEREST_AMT).has(Field.ACCRUED_INTEREST_AMT)) {
             BigDecimal amount = where(Field.ACCRUED_INTEREST_AMT).number(Field.ACCRUED_INTEREST_AMT);
-            add(byKind, Charge.INTEREST, "", amount.signum() == 0 ? amount : paidBySide(amount));
+            add(byKind, Charge.INTEREST, "", amount.signum() == 0 ? amount : paidBySide(amount), false);
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
@@ -127,6 +133,25 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
             otherTotal(charges).ifPresent(charges::add);
         }
         return charges;
+    }
+
+    /** Follows {@link #read}, if that has found any. A rate of zero is left out, as no price changes it. */
+    List<String> sortsInPercent() {
+        List<String> sorts = new ArrayList<>();
+        if (isPercentage(where(Field.COMMISSION), Field.COMMISSION, Field.COMM_TYPE)) {
+            sorts.add(COMMISSION);
+        }
+        if (fees(where(Field.MISC_FEE_AMT)).stream()
+                .anyMatch(fee -> isPercentage(fee, Field.MISC_FEE_AMT, Field.MISC_FEE_BASIS))) {
+            sorts.add(Charge.FEE);
+        }
+        return sorts;
+    }
+
+    private static boolean isPercentage(Tags charge, Field amount, Field basis) {
+        return charge.has(amount)
+                && charge.number(amount).signum() != 0
+                && charge.text(basis).equals("2");
     }
 
     /** Throws if the report implies an amount that its price and its charges lack. Those can still be booked. */
@@ -154,16 +179,31 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         }
     }
 
-    /** The same for a summary that has no {@link #value}, since its legs are booked from other reports. */
-    void checkNetOfSummary(List<Charge> charges, List<BigDecimal> possibleValues) {
-        if (where(netField()).states(netField()) && !mayStateOrdersNet() && !possibleValues.isEmpty()) {
-            List<Interval> sound = valuesThatExplainNetWith(sum(charges));
-            if (possibleValues.stream()
-                    .flatMap(each -> Stream.of(each, each.negate()))
-                    .noneMatch(each -> sound.stream().anyMatch(range -> range.contains(each)))) {
-                throw unexplainedNet();
-            }
+    /**
+     * For a summary that has no {@link #value}, since its legs are booked from other reports. Those may state charges that its net
+     * amount includes, so this adds the total that it implies, for the shard to compare. No sign can be trusted, so a total that
+     * these charges don't explain is given as the least distance from a possible value.
+     */
+    List<Charge> withTotalOfSummary(List<Charge> charges, List<BigDecimal> possibleValues) {
+        if (!where(netField()).states(netField()) || mayStateOrdersNet() || possibleValues.isEmpty()) {
+            return charges;
         }
+        List<Interval> sound = valuesThatExplainNetWith(sum(charges));
+        boolean isExplained = possibleValues.stream()
+                .flatMap(each -> Stream.of(each, each.negate()))
+                .anyMatch(each -> sound.stream().anyMatch(range -> range.contains(each)));
+        if (isExplained && netField().equals(Field.SETTL_CURR_AMT)) {
+            return charges;
+        }
+        BigDecimal implied = isExplained
+                ? sum(charges)
+                : netsInWholeUnits().stream()
+                        .flatMap(net -> possibleValues.stream()
+                                .map(each -> net.subtract(each.abs()).abs()))
+                        .min(BigDecimal::compareTo)
+                        .orElseThrow();
+        Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES - 1);
+        return Stream.concat(charges.stream(), Stream.of(total(implied))).toList();
     }
 
     /** The amount may be computed from an average price that is rounded, and so be 0.1% off. */
@@ -189,9 +229,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                 : own.from(Field.MISC_FEE_AMT);
     }
 
-    /** A fill that is charged nothing needs no input. A correction to nothing takes the earlier charges away. */
-    private void add(Map<String, Charge> byKind, String kind, String stated, BigDecimal amount) {
-        if (amount.signum() == 0 && heading.event() != Event.CORRECTION) {
+    /**
+     * A fill that is charged nothing needs no input, unless that is a percentage of a price of zero, which may yet be corrected. A
+     * correction to nothing takes the earlier charges away.
+     */
+    private void add(Map<String, Charge> byKind, String kind, String stated, BigDecimal amount, boolean isPercentage) {
+        if (amount.signum() == 0 && !isPercentage && heading.event() != Event.CORRECTION) {
             return;
         }
         boolean isUnclear = Denomination.of(heading.currency()).inHundredths()
@@ -291,12 +334,8 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
 
     private void requireNetExplained(List<Interval> sound) {
         if (!isOnlyCharges(sound) && !value.isWithin(sound)) {
-            throw unexplainedNet();
+            throw where(netField()).invalid(netField(), "the price with the charges that are stated");
         }
-    }
-
-    private InvalidInputException unexplainedNet() {
-        return where(netField()).invalid(netField(), "the price with the charges that are stated");
     }
 
     private boolean isOnlyCharges(List<Interval> sound) {

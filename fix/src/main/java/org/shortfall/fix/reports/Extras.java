@@ -12,12 +12,14 @@ import org.shortfall.model.UnbookedReport;
 /**
  * What a message says to one account besides its {@link Notice}. See {@link ReportDetails}.
  *
+ * @param inPercent the sorts of charge that are reckoned on the price
  * @param flaw what it states that can't be booked with its trade; otherwise empty
  * @param execId the ExecID that it gives, if it is saved under another name; otherwise empty
  * @param isPossResend it may have been sent before, as another message
  */
 record Extras(
         List<Charge> charges,
+        List<String> inPercent,
         String flaw,
         boolean namesNoKind,
         ReportDetails.@Nullable Busted busted,
@@ -26,7 +28,7 @@ record Extras(
     static final Extras NONE = of(List.of());
 
     static Extras of(List<Charge> charges) {
-        return new Extras(charges, "", false, null, "", false);
+        return new Extras(charges, List.of(), "", false, null, "", false);
     }
 
     /** The doubt about the charges of a trade that is rejected. A file may bring the trade, but has no charges. */
@@ -80,7 +82,8 @@ record Extras(
                 order,
                 isOfSummary,
                 subjectOf(notice),
-                legsApart.isEmpty() ? null : legsApart));
+                legsApart.isEmpty() ? null : legsApart,
+                inPercent.isEmpty() ? null : inPercent));
     }
 
     private static @Nullable ReportedFigures subjectOf(Notice notice) {

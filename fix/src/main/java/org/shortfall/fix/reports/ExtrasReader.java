@@ -36,7 +36,7 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
             boolean namesNoKind = busted != null
                     && (securities.namesNoKind(report, busted.instrument())
                             || !rootInPlaceOfContract().isEmpty());
-            return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
+            return new Extras(List.of(), List.of(), "", namesNoKind, busted, execId, isPossResend);
         }
         Notice.Figures figures = figuresOf(notice);
         String name = figures == null ? "" : figures.instrument();
@@ -59,16 +59,17 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
             if (amounts != null && flaw.isEmpty()) {
                 amounts.checkImpliedAmounts(charges);
                 if (legsComeApart && isOfSpread(notice) && ChargeFields.statesItsValue(heading)) {
-                    amounts.checkNetOfSummary(charges, new Legs(heading, securities).possibleValues());
+                    charges = amounts.withTotalOfSummary(charges, new Legs(heading, securities).possibleValues());
                 }
             }
             checkUnbookedFields(notice, meant);
         } catch (InvalidInputException e) {
             flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
         }
+        List<String> inPercent = amounts == null || charges.isEmpty() ? List.of() : amounts.sortsInPercent();
         return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty()
                 ? Extras.NONE
-                : new Extras(charges, flaw, namesNoKind, null, execId, isPossResend);
+                : new Extras(charges, inPercent, flaw, namesNoKind, null, execId, isPossResend);
     }
 
     /** The instrument and the price on which its charges are reckoned. Null for a spread, and if the instrument is not known. */

@@ -39,6 +39,7 @@ public final class Versions implements Section {
     private final List<Migration> migrations = new ArrayList<>();
     private volatile Version active = Version.V1;
     private volatile @Nullable Upgrade upgrade;
+    private long version7SinceNs;
     private Step step = new Step(Version.V1, 0);
 
     public Versions(TagCounter progress, Effects effects) {
@@ -65,6 +66,11 @@ public final class Versions implements Section {
      */
     public Optional<Upgrade> upgrade() {
         return Optional.ofNullable(upgrade);
+    }
+
+    /** When the shard was upgraded to version 7. It is 0 until then, and in a cluster that began with that. */
+    public long version7SinceNs() {
+        return version7SinceNs;
     }
 
     /** Only for the steps of {@link #onActivation}, while each version on the way to the target is active in turn. */
@@ -97,6 +103,9 @@ public final class Versions implements Section {
             if (version.has(RuleChange.UPGRADES_ARE_RECORDED) && !before.has(RuleChange.UPGRADES_ARE_RECORDED)) {
                 upgrade = new Upgrade(before, progress.timeNs());
             }
+            if (version.has(Version.V7) && !before.has(Version.V7)) {
+                version7SinceNs = progress.timeNs();
+            }
         }
         // A migration expects the state of the version before its own, so none is skipped.
         for (Version next : Version.values()) {
@@ -122,10 +131,14 @@ public final class Versions implements Section {
     public Items freeze() {
         int number = active.number();
         Upgrade frozen = upgrade;
+        long sinceNs = version7SinceNs;
         return new Items(has(RuleChange.STORED_VERSION) ? 1 : 0, (out, _) -> {
             out.varint(number);
             if (frozen != null) {
                 out.varint(frozen.from.number()).i64(frozen.timeNs);
+            }
+            if (sinceNs != 0) {
+                out.i64(sinceNs);
             }
         });
     }
@@ -133,8 +146,9 @@ public final class Versions implements Section {
     @Override
     public void restore(ByteReader item) {
         set(Activation.read(item).version());
-        if (item.remaining() > 0) {
+        if (item.remaining() > Long.BYTES) {
             upgrade = new Upgrade(Activation.read(item).version(), item.i64());
         }
+        version7SinceNs = item.remaining() > 0 ? item.i64() : 0;
     }
 }

@@ -58,6 +58,9 @@ public enum Wording {
     SPREADS_OF_ORDER("the spreads of order %s of source %s (%s)"),
     LEGS_ARE_MISSING(
             "fewer fills have come than summary %s has legs: load the rest as executions, and dismiss this if it stays"),
+    NETS_OF_ORDER("the net amounts of the spreads of order %s of source %s (%s)"),
+    NET_IMPLIES_OTHER_CHARGES(
+            "NetMoney implies charges of %s, and other reports give %s: send any difference as cash, and dismiss this"),
     MAY_BE_A_LEG(
             "execution %s may have a leg that is booked both from a summary and by itself: bust one, check the session's spreads, and dismiss this"),
     SORT_OF_CHARGE("the %s of %s"),

@@ -19,6 +19,10 @@ final class ChargeCodec {
     /** No note in the general encoding, which version 5 uses, begins with this. */
     private static final int COMPACT = 0;
 
+    // The bits of an order's first byte. Version 6 has only the first.
+    private static final int HAS_FILLS = 1;
+    private static final int HAS_NETS = 2;
+
     private static final OrderCharges.Form[] FORMS = OrderCharges.Form.values();
 
     private ChargeCodec() {}
@@ -51,7 +55,8 @@ final class ChargeCodec {
     }
 
     static ByteWriter write(OrderCharges.Order order, ByteWriter out) {
-        out.bool(order.hasFills()).signed(order.chargedSummaries());
+        out.u8((order.hasFills() ? HAS_FILLS : 0) | (order.hasNets() ? HAS_NETS : 0))
+                .signed(order.chargedSummaries());
         order.bySort()
                 .forEach((sort, booked) ->
                         write(booked.sum(), out.string(sort).u8(Arrays.binarySearch(FORMS, booked.form()))));
@@ -60,13 +65,13 @@ final class ChargeCodec {
 
     static OrderCharges.Order readOrder(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        boolean hasFills = in.bool();
+        int bits = in.u8();
         int chargedSummaries = (int) in.signed();
         SortedMap<String, OrderCharges.Booked> bySort = new TreeMap<>();
         while (in.remaining() > 0) {
             bySort.put(in.string(), new OrderCharges.Booked(in.choice("a form of charges", FORMS), readAmount(in)));
         }
-        return new OrderCharges.Order(bySort, hasFills, chargedSummaries);
+        return new OrderCharges.Order(bySort, (bits & HAS_FILLS) != 0, chargedSummaries, (bits & HAS_NETS) != 0);
     }
 
     /** An order's id may be empty, and a note may not. */

@@ -25,6 +25,11 @@ final class FillAmounts {
      */
     FillAmounts add(String instrument, Quantity size, int sign) {
         add(NUMBER, sign);
+        return addQuantity(instrument, size, sign);
+    }
+
+    /** The same for a change to a fill that is counted already. */
+    FillAmounts addQuantity(String instrument, Quantity size, int sign) {
         add(TOTAL, sign * size.millionths());
         if (!instrument.isEmpty()) {
             add(instrument, sign * size.millionths());

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.util.Iterator;
@@ -7,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -15,6 +17,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.OrderSummary;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportDetails.DueLeg;
 import org.shortfall.model.Side;
@@ -44,7 +47,23 @@ final class MissingLegs {
         }
     }
 
-    record Due(List<DueLeg> legs) {}
+    record Due(String order, List<DueLeg> legs) {}
+
+    /**
+     * What corrections have added to the first quantities of an order's own fills.
+     *
+     * @param counts false once a summary may have been resized too, since the additions may then be no more than its own
+     */
+    private record Additions(boolean counts, FillAmounts amounts) {
+        byte[] encode() {
+            return amounts.writeTo(new ByteWriter().bool(counts)).toArray();
+        }
+
+        static Additions decode(byte[] bytes) {
+            ByteReader in = new ByteReader(bytes);
+            return new Additions(in.bool(), FillAmounts.read(in));
+        }
+    }
 
     /** The fills of one second that no summary has counted, and the orders that may lack one of them. */
     private record Second(FillAmounts withOrders, FillAmounts withNoOrder, SequencedSet<String> waiting) {
@@ -72,12 +91,16 @@ final class MissingLegs {
     private final Notes<Order> orders;
     private final Notes<Second> seconds;
     private final Notes<Due> dueBySummary;
+    private final Notes<Additions> additionsByOrder;
+    private final Notes<DueLeg> additionByFill;
 
     MissingLegs(Sections state) {
         this.state = state;
         orders = new Notes<>(state.reports, "fills in ", Order::encode, Order::decode);
         seconds = new Notes<>(state.reports, "fills at ", Second::encode, Second::decode);
         dueBySummary = new Notes<>(state.reports, "due for ", Due.class);
+        additionsByOrder = new Notes<>(state.reports, "additions in ", Additions::encode, Additions::decode);
+        additionByFill = new Notes<>(state.reports, "added to ", DueLeg.class);
     }
 
     /** @param order empty if it names none, as a row of a file does */
@@ -107,14 +130,18 @@ final class MissingLegs {
         seconds.put(name, second);
     }
 
-    void addSummary(Execution summary, String named, List<DueLeg> legs) {
+    /** @param isCorrected its correction has come first */
+    void addSummary(Execution summary, String named, List<DueLeg> legs, boolean isCorrected) {
         ExecutionId id = summary.id();
         String order = named.isEmpty() ? OrderFill.NO_ORDER : named;
+        if (isCorrected) {
+            discountAdditions(id, order);
+        }
         Order before = order(id, order);
         if (before.hasOwnFills && before.summary.isEmpty()) {
             withdraw(before.surplus, summary);
         }
-        dueBySummary.put(id, new Due(legs));
+        dueBySummary.put(id, new Due(order, legs));
         FillAmounts surplus = before.surplus;
         legs.forEach(leg -> surplus.add(symbolOf(leg.instrument()), leg.size(), -1));
         for (int offset : NEAR_SECONDS) {
@@ -138,7 +165,7 @@ final class MissingLegs {
                         surplus,
                         before.hasOwnFills,
                         OrderSummary.marker(summary, Side.BUY).id().execId()));
-        if (surplus.isShort()) {
+        if (lacksLegs(id, order, surplus)) {
             state.sessions.awaitLegs(OrderCharges.idOf(id, order));
         }
     }
@@ -155,14 +182,69 @@ final class MissingLegs {
         }
     }
 
-    /** Returns how many of the summary's legs a correction gives another quantity or instrument. */
-    int correct(Execution summary, List<DueLeg> legs) {
+    /** Returns those of the summary's legs that a correction is known to give another quantity or instrument. */
+    List<DueLeg> correct(Execution summary, @Nullable List<DueLeg> legs) {
         Due before = dueBySummary.of(summary.id());
-        if (before == null || before.legs.contains(DueLeg.UNKNOWN) || legs.contains(DueLeg.UNKNOWN)) {
-            return 0;
+        if (before == null) {
+            return List.of();
         }
-        dueBySummary.put(summary.id(), new Due(legs));
-        return (int) legs.stream().filter(leg -> !before.legs.contains(leg)).count();
+        if (!before.legs.equals(legs)) {
+            discountAdditions(summary.id(), before.order);
+        }
+        if (legs == null || before.legs.contains(DueLeg.UNKNOWN) || legs.contains(DueLeg.UNKNOWN)) {
+            return List.of();
+        }
+        dueBySummary.put(summary.id(), new Due(before.order, legs));
+        return legs.stream().filter(leg -> !before.legs.contains(leg)).toList();
+    }
+
+    /** A fill counts towards its own order's summaries with its first quantity, or with the one that stands if that is greater. */
+    void correctFill(Execution original, Execution booked, String order) {
+        String symbol = symbolOf(original.instrument());
+        long more = booked.exactSize().millionths() - original.exactSize().millionths();
+        DueLeg now = more > 0 && symbol.equals(symbolOf(booked.instrument()))
+                ? new DueLeg(symbol, new Quantity(more))
+                : DueLeg.UNKNOWN;
+        ExecutionId id = original.id();
+        DueLeg before = requireNonNullElse(additionByFill.of(id), DueLeg.UNKNOWN);
+        Additions known = additions(id, order);
+        if (!now.equals(before) && known.counts) {
+            additionByFill.put(id, now);
+            known.amounts.addQuantity(before.instrument(), before.size(), -1);
+            known.amounts.addQuantity(now.instrument(), now.size(), 1);
+            saveAdditions(id, order, known);
+        }
+    }
+
+    private void discountAdditions(ExecutionId report, String order) {
+        saveAdditions(report, order, new Additions(false, new FillAmounts()));
+    }
+
+    private void saveAdditions(ExecutionId report, String order, Additions after) {
+        Order its = order(report, order);
+        boolean lacked = lacksLegs(report, order, its.surplus);
+        ExecutionId id = OrderCharges.idOf(report, order);
+        additionsByOrder.put(id, after);
+        if (!lacksLegs(report, order, its.surplus)) {
+            save(report, order, its);
+        } else if (!lacked) {
+            state.sessions.awaitLegs(id);
+        }
+    }
+
+    private Additions additions(ExecutionId report, String order) {
+        return requireNonNullElseGet(
+                additionsByOrder.of(OrderCharges.idOf(report, order)), () -> new Additions(true, new FillAmounts()));
+    }
+
+    private boolean lacksLegs(ExecutionId report, String order, FillAmounts surplus) {
+        if (!surplus.isShort()) {
+            return false;
+        }
+        FillAmounts corrected = new FillAmounts();
+        corrected.addAll(surplus);
+        corrected.takeFrom(additions(report, order).amounts);
+        return corrected.isShort();
     }
 
     /** A file may give a leg under another of its instrument's names. */
@@ -173,7 +255,7 @@ final class MissingLegs {
     private void save(ExecutionId report, String order, Order after) {
         ExecutionId id = OrderCharges.idOf(report, order);
         orders.put(id, after);
-        if (!after.surplus.isShort() && !after.summary.isEmpty()) {
+        if (!after.summary.isEmpty() && !lacksLegs(report, order, after.surplus)) {
             state.sessions.declared.awaitedLegs.remove(id);
             state.doubts.end(state.names.accounts().id(id.account()), Reason.Cause.REJECTED_REPORT, spreadsOf(id));
         }

@@ -15,10 +15,14 @@ import org.shortfall.model.Trade;
 
 /**
  * A charge is reckoned on a quantity of an instrument. So an account is flagged while one of a trade's sorts of charge was stated for
- * another quantity or instrument than stands.
+ * another quantity or instrument than stands, or as a percentage for another price.
  */
 final class OutdatedCharges {
-    record Basis(String instrument, Quantity quantity) {}
+    record Basis(String instrument, Quantity quantity, long price) {
+        static Basis of(Trade figures) {
+            return new Basis(figures.instrument(), figures.exactQuantity(), figures.price());
+        }
+    }
 
     private final Sections state;
     private final String prefix;
@@ -33,10 +37,37 @@ final class OutdatedCharges {
         return new Notes<>(state.reports, sort + " in " + prefix, Basis.class);
     }
 
+    private Notes<Boolean> inPercent(String sort) {
+        return new Notes<>(state.reports, sort + " in percent in " + prefix, _ -> new byte[1], _ -> true);
+    }
+
+    /** A report of the trade has stated this sort as a percentage. Returns whether it is the first. */
+    boolean notePercentage(ExecutionId id, String sort) {
+        boolean isFirst = inPercent(sort).of(id) == null;
+        if (isFirst) {
+            inPercent(sort).put(id, true);
+        }
+        return isFirst;
+    }
+
+    private boolean isOutdated(Basis stated, Trade booked, String sort, List<Charge> charges) {
+        boolean isRepriced = stated.price != booked.price();
+        if (isRepriced && inPercent(sort).of((ExecutionId) booked.id()) != null) {
+            return true;
+        }
+        // No earlier version noted which charges were percentages.
+        long upgradeNs = state.versions.version7SinceNs();
+        boolean mayBePercentage = !sort.equals(Charge.INTEREST) && upgradeNs != 0 && booked.timeNs() <= upgradeNs;
+        return (!fits(stated, booked) || (isRepriced && mayBePercentage))
+                && charges.stream()
+                        .anyMatch(each ->
+                                each.sort().equals(sort) && each.amount().signum() != 0);
+    }
+
     /** A report that gives the trade these figures has stated these charges, or borne them out by its net amount. */
     void stated(Trade booked, List<Charge> charges, Trade figures) {
         for (String sort : sortsOf(charges)) {
-            statedFor(sort).put((ExecutionId) booked.id(), new Basis(figures.instrument(), figures.exactQuantity()));
+            statedFor(sort).put((ExecutionId) booked.id(), Basis.of(figures));
             compare(booked, sort, charges, figures);
         }
     }
@@ -44,12 +75,9 @@ final class OutdatedCharges {
     /** @param first the trade as it stood when the sort was stated, unless that has been noted since */
     void compare(Trade booked, String sort, List<Charge> charges, Trade first) {
         ExecutionId id = (ExecutionId) booked.id();
-        Basis stated = requireNonNullElse(statedFor(sort).of(id), new Basis(first.instrument(), first.exactQuantity()));
+        Basis stated = requireNonNullElse(statedFor(sort).of(id), Basis.of(first));
         end(id, sort);
-        if (!fits(stated, booked)
-                && charges.stream()
-                        .anyMatch(each ->
-                                each.sort().equals(sort) && each.amount().signum() != 0)) {
+        if (isOutdated(stated, booked, sort, charges)) {
             statedFor(sort).put(id, stated);
             state.doubts.raise(
                     state.names.accounts().id(id.account()),

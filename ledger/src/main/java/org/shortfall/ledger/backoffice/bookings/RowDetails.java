@@ -295,7 +295,7 @@ final class RowDetails {
             return false;
         }
         order = ChargeCodec.readOrder(note);
-        return !order.has(OrderCharges.Form.SUMMARIES) && !order.has(OrderCharges.Form.TOTAL);
+        return !order.hasNets() && !order.has(OrderCharges.Form.SUMMARIES) && !order.has(OrderCharges.Form.TOTAL);
     }
 
     /** Sets the row's {@link #toPay}. Version 5 may have charged the order if the trade date was open at the upgrade. */

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.OrderSummary;
 import org.shortfall.model.ReportDetails;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations.Declaration;
 
 /** Compares a source's reports with the form that its sessions declare for spreads. It changes no figure. */
@@ -59,7 +61,9 @@ public final class SpreadChecks {
         }
         uncounted.forget(id);
         if (OrderSummary.is(first)) {
-            missing.addSummary(first, order, requireNonNullElse(details.legs(), List.of()));
+            boolean isCorrected = state.reports.get(id) instanceof Kept.Root root
+                    && root.rank().depth() > 0;
+            missing.addSummary(first, order, requireNonNullElse(details.legs(), List.of()), isCorrected);
         } else {
             new SummaryLegs(state.reports)
                     .of(id, SummaryLegs.summaryOf(id.execId()))
@@ -68,13 +72,27 @@ public final class SpreadChecks {
         }
     }
 
-    /** How many corrections in the other form must answer this one. */
-    int answersToCorrection(Execution trade, @Nullable ReportDetails details) {
-        List<ReportDetails.DueLeg> legs = details == null ? null : details.legs();
-        return legs == null ? 1 : Math.max(1, missing.correct(trade, legs));
+    /** Takes a trade's correction. If that is a summary, this returns the legs that get another quantity or instrument. */
+    List<ReportDetails.DueLeg> resizeLegs(Execution trade, @Nullable ReportDetails details) {
+        return OrderSummary.is(trade) && state.versions.has(RuleChange.TOTALS_ARE_CHECKED)
+                ? missing.correct(trade, details == null ? null : details.legs())
+                : List.of();
+    }
+
+    /** Follows a correction of a fill whose order is known. */
+    void corrected(Execution original, Execution booked, String order) {
+        if (!OrderSummary.is(original)
+                && Declaration.BOTH.equals(
+                        state.sessions.declared.spreadsOf(original.id().source()))) {
+            missing.correctFill(original, booked, order);
+        }
     }
 
     public void doubtLegsOf(ExecutionId order) {
-        missing.doubt(order);
+        if (SummaryNets.isAwaitedAs(order)) {
+            new SummaryNets(state).doubt(order);
+        } else {
+            missing.doubt(order);
+        }
     }
 }

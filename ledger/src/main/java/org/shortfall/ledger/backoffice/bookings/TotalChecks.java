@@ -94,6 +94,10 @@ final class TotalChecks {
                 || part.abs().subtract(whole.abs()).compareTo(Charge.ROUNDING) > 0;
     }
 
+    boolean hasLone(ExecutionId report) {
+        return flags.onEveryDate(report).anyMatch(id -> loneOn(id) > 0);
+    }
+
     private int loneOn(ExecutionId report) {
         return lone.of(idOfCount(report)) instanceof Lone(int count) ? count : 0;
     }

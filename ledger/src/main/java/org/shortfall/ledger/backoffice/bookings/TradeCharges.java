@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.bookings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.legacy.MatchedCharges;
@@ -36,7 +37,7 @@ final class TradeCharges {
         own = new Charges(state, Charge.OF, book, bookLate);
         ofSummaries = new Charges(state, "summary's charges of ", book, bookLate);
         version5 = new MatchedCharges(state, own);
-        orders = new OrderCharges(state.reports, own, ofSummaries, checks, version5::mayHaveCharged);
+        orders = new OrderCharges(state, own, ofSummaries, checks, version5::mayHaveCharged);
     }
 
     void noteNew(Execution trade) {
@@ -54,8 +55,16 @@ final class TradeCharges {
         own.corrected(original, before, booked, stated, rank);
         ofSummaries.corrected(original, before, booked, stated, rank);
         if (!before.exactQuantity().equals(booked.exactQuantity()) || names.id(before) != names.id(booked)) {
-            checks.resized(booked);
+            orders.resized(booked);
         }
+        if (before.price() != booked.price()) {
+            checks.repriced(booked);
+        }
+    }
+
+    /** Follows a summary's correction that stands, and gives these legs another quantity or instrument. */
+    void resizedLegs(Execution summary, ReportDetails details, List<ReportDetails.DueLeg> legs) {
+        orders.resizedLegs(summary, details, legs);
     }
 
     void giveUp(Execution trade) {
@@ -91,18 +100,28 @@ final class TradeCharges {
     }
 
     private Verdict take(Kept.Root root, Rank rank, ReportDetails details, Function<List<Charge>, Verdict> book) {
-        return version5.appliesTo(root.original())
+        Verdict verdict = version5.appliesTo(root.original())
                 ? book.apply(version5.toBook(root, rank, details))
                 : orders.take(root, rank, details, book);
+        if (details.inPercent() != null) {
+            ofForm(details).statedInPercent(root, details.inPercent());
+        }
+        return verdict;
     }
 
     private Charges ofForm(ReportDetails details) {
         return details.isOfSummary() ? ofSummaries : own;
     }
 
-    /** See {@link OrderCharges#hasOrder}. */
+    /** See {@link OrderCharges#orderOf(ExecutionId)}. */
+    @Nullable
+    String orderOf(ExecutionId trade) {
+        return orders.orderOf(trade);
+    }
+
+    /** Whether a drop copy has reported this trade as a leg, or with charges. */
     boolean hasOrder(Kept.Root trade) {
-        return orders.hasOrder((ExecutionId) trade.original().id()) || version5.appliesTo(trade.original());
+        return orderOf((ExecutionId) trade.original().id()) != null || version5.appliesTo(trade.original());
     }
 
     /** Follows the first bust of a trade. */
