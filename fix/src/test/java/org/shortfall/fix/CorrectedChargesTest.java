@@ -67,9 +67,9 @@ class CorrectedChargesTest {
     @CsvSource({"1C", "C1", "2AC", "2CA", "A2C", "0CA", "C01"})
     void whicheverReportStatesThePercentageAndWheneverItComes(String order) {
         String made = "|60=" + ModelTrades.TIME.format(time.now());
-        for (char letter : order.toCharArray()) {
+        for (int i = 0; i < order.length(); i++) {
             book(
-                    switch (letter) {
+                    switch (order.charAt(i)) {
                         case '0' -> "17=1" + made;
                         case '1' -> "17=1|12=0.1|13=2" + made;
                         case '2' -> "17=1|12=50" + made;

@@ -198,13 +198,18 @@ class DeclaredSpreadsTest {
             32=10|555=2|600=ELM|1418=10|600=OAK|1418=8,                false
             32=4|555=2|600=ELM|1418=10|600=OAK|1418=20,                false
             32=|555=2|600=OAK|1418=20|600=ELM|1418=10,                 true
+            32=4|555=2|600=ELM|687=10|637=50|600=OAK|687=20|637=51,    false
+            32=4|555=2|600=ELM|1418=10|637=50|600=OAK|1418=20|637=51,  false
+            32=10|555=2|600=ELM|687=10|637=50|600=OAK|687=20|637=51,   true
+            32=10|555=1|600=OAK,                                       false
+            32=0|555=1|600=OAK|1418=20|637=51,                         false
             32=20,                                                     false
             32=10,                                                     true
             """)
     void aBustUndoesASpreadOnlyIfEachFigureThatItStatesFits(String fields, boolean fits) {
         declare("summaries");
         bookOne(fieldsOf('S').replace("624=2|623=1", "624=2|623=2"));
-        bookOne(amending("H", "S") + "|55=PAIR|442=3|31=0|" + fields);
+        bookOne(amending("H", "S") + "|55=PAIR|442=3|" + (fields.startsWith("31=") ? "" : "31=0|") + fields);
         assertThat(shard.figures(ACCOUNT).keySet()).hasSize(fits ? 0 : 3);
         assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
     }
@@ -228,6 +233,71 @@ class DeclaredSpreadsTest {
         bookOne(amending("H", "S") + "|55=PAIR|442=3|31=0|32=0|555=2|" + legs);
         assertThat(shard.figures(ACCOUNT).isEmpty()).isEqualTo(fits);
         assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A summary's own price, symbol and side are not kept",
+            withExceptions = AssertionError.class)
+    void aBustWithAnotherNetPriceUndoesNothing() {
+        aBustUndoesASpreadOnlyIfEachFigureThatItStatesFits("31=9.99", false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"687=10", "687=10|1418=0"})
+    void aSpreadThatIsCorrectedToNothingDoesNotTakeItsOrdersQuantity(String sizes) {
+        declare("summaries");
+        book("S");
+        bookOne(amending("G", "S") + "|32=0|" + SUMMARY.replace("623=1", sizes));
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+    }
+
+    @Test
+    void anAmendedSummaryAwaitsABustOfEachOfItsLegs() {
+        declare("both");
+        book("F123");
+        bookOne(amending("H", "F") + "|55=PAIR|442=3|31=0");
+        bookOne(amending("H", "1"));
+        bookOne(amending("H", "2") + "|55=OAK|54=2|31=51");
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+        bookOne(amending("H", "3") + "|31=52");
+        assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
+    }
+
+    @Test
+    void aBustInAnotherInstrumentIsNotOneOfThose() {
+        declare("both");
+        book("S12x");
+        bookOne(amending("H", "x") + "|32=7");
+        bookOne(amending("H", "S") + "|" + SUMMARY);
+        bookOne(amending("H", "1"));
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+        bookOne(amending("H", "2") + "|55=OAK|54=2|31=51");
+        assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Amendments are paired by their trades' time, and not by order",
+            withExceptions = AssertionError.class)
+    void norIsThatOfAnotherOrderInALegsInstrument() {
+        declare("both");
+        book("S12x");
+        bookOne(amending("H", "S") + "|" + SUMMARY);
+        bookOne(amending("H", "x") + "|32=7");
+        bookOne(amending("H", "2") + "|55=OAK|54=2|31=51");
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+    }
+
+    @Test
+    void aCorrectedSummaryAwaitsACorrectionOfEachLegWhosePriceItChanges() {
+        declare("both");
+        book("S12");
+        bookOne(amending("G", "S") + "|" + SUMMARY.replace("637=50", "637=52").replace("637=51", "637=53"));
+        bookOne(amending("G", "1") + "|31=52");
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+        bookOne(amending("G", "2") + "|55=OAK|54=2|31=53");
+        assertThat(shard.margin(ACCOUNT).reasons()).isEmpty();
     }
 
     @Test

@@ -130,7 +130,7 @@ class SpreadsInBothFormsTest {
     }
 
     private void book(String reports) {
-        Stream.of(reports.split(" "))
+        Stream.of(reports.split(" ", -1))
                 .forEach(report -> booker.book(List.of(messageOf(report))).join());
     }
 

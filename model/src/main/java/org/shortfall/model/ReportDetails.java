@@ -40,12 +40,25 @@ public record ReportDetails(
     public record Busted(String instrument, Quantity size, long price) {}
 
     /** Whatever the summary does not show is empty or zero. */
-    public record DueLeg(String instrument, Quantity size) {
+    public record DueLeg(String instrument, Quantity size, long price) {
         public static final DueLeg UNKNOWN = new DueLeg("", Quantity.ZERO);
 
         public DueLeg {
             Limits.whole("the length of a leg's instrument", instrument.length(), 0, Limits.MAX_NAME_LENGTH);
             size = size.abs();
+        }
+
+        public DueLeg(String instrument, Quantity size) {
+            this(instrument, size, 0);
+        }
+
+        public DueLeg withoutPrice() {
+            return new DueLeg(instrument, size);
+        }
+
+        public boolean mayBe(DueLeg other) {
+            return withoutPrice().equals(other.withoutPrice())
+                    && (price == other.price || price == 0 || other.price == 0);
         }
     }
 

@@ -53,12 +53,17 @@ final class BustedLegs {
      */
     static List<Busted> of(Notice.SpreadAmended bust, List<Execution> standing, Predicate<ExecutionId> isKept) {
         List<Busted> booked = standing.stream().map(BustedLegs::figures).toList();
+        if (!bust.named().isEmpty() && bust.named().size() != booked.size()) {
+            throw new InvalidInputException("the bust states other legs than its spread has");
+        }
         boolean needsLots = bust.legs().stream().allMatch(leg -> leg.exactSize().signum() == 0);
-        List<Busted> byLots = needsLots
-                        && nameByLots(standing.getFirst().id(), standing, bust.lots()).stream()
-                                .anyMatch(name -> !isKept.test(name.id()))
-                ? scaled(booked, bust.lots())
-                : List.of();
+        boolean hasOtherLots =
+                nameByLots(standing.getFirst().id(), needsLots ? standing : bust.legs(), bust.lots()).stream()
+                        .anyMatch(name -> !isKept.test(name.id()));
+        if (hasOtherLots && !needsLots) {
+            throw new InvalidInputException("the quantities of the bust's legs don't fit its " + Field.LAST_QTY);
+        }
+        List<Busted> byLots = hasOtherLots ? scaled(booked, bust.lots()) : List.of();
         if (bust.legs().isEmpty()) {
             return ofNamed(bust.named(), standing, byLots);
         }

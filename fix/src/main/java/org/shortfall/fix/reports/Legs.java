@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
@@ -175,7 +176,11 @@ record Legs(Heading heading, Securities securities) {
             boolean isItsOwn = Collections.frequency(names, name) == 1 && securities.definition(name) != null;
             Quantity size = Heading.ifReadable(
                     () -> Quantity.of("a leg's quantity", leastSize(leg).abs()));
-            due.add(new DueLeg(isItsOwn ? name : "", requireNonNullElse(size, Quantity.ZERO)));
+            Long price = size != null && leg.states(Field.LEG_LAST_PX)
+                    ? Heading.ifReadable(() -> Decimals.of("a leg's price", leg.number(Field.LEG_LAST_PX)))
+                    : null;
+            due.add(new DueLeg(
+                    isItsOwn ? name : "", requireNonNullElse(size, Quantity.ZERO), requireNonNullElse(price, 0L)));
         }
         return due;
     }
@@ -207,6 +212,12 @@ record Legs(Heading heading, Securities securities) {
             return leg.number(Field.LEG_LAST_QTY);
         }
         if (leg.states(Field.LEG_QTY) && (heading.form() == Heading.Form.TRADE_CAPTURE || fillsWholeOrder())) {
+            if (heading.event() == Event.CORRECTION
+                    && heading.report().has(Field.LAST_QTY)
+                    && !heading.report().states(Field.LAST_QTY)) {
+                throw new InvalidInputException(
+                        Field.LAST_QTY + " is zero, so a leg's " + Field.LEG_QTY + " may be the whole order's");
+            }
             return leg.number(Field.LEG_QTY);
         }
         if (leg.has(Field.LEG_RATIO_QTY)) {

@@ -188,14 +188,25 @@ final class MissingLegs {
         if (before == null) {
             return List.of();
         }
-        if (!before.legs.equals(legs)) {
+        List<DueLeg> sizes = withoutPrices(before.legs);
+        if (legs == null || !sizes.equals(withoutPrices(legs))) {
             discountAdditions(summary.id(), before.order);
         }
         if (legs == null || before.legs.contains(DueLeg.UNKNOWN) || legs.contains(DueLeg.UNKNOWN)) {
             return List.of();
         }
         dueBySummary.put(summary.id(), new Due(before.order, legs));
-        return legs.stream().filter(leg -> !before.legs.contains(leg)).toList();
+        return withoutPrices(legs).stream().filter(leg -> !sizes.contains(leg)).toList();
+    }
+
+    private static List<DueLeg> withoutPrices(List<DueLeg> legs) {
+        return legs.stream().map(DueLeg::withoutPrice).toList();
+    }
+
+    /** A summary's legs as they were last stated. Empty if it has none in its own account, or has not been counted. */
+    List<DueLeg> legsOf(Execution summary) {
+        Due due = dueBySummary.of(summary.id());
+        return due == null ? List.of() : due.legs;
     }
 
     /** A fill counts towards its own order's summaries with its first quantity, or with the one that stands if that is greater. */
@@ -248,7 +259,7 @@ final class MissingLegs {
     }
 
     /** A file may give a leg under another of its instrument's names. */
-    private String symbolOf(String instrument) {
+    String symbolOf(String instrument) {
         return instrument.isEmpty() ? "" : state.names.instruments().symbol(instrument);
     }
 

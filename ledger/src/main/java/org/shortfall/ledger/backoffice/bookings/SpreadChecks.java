@@ -2,7 +2,9 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.state.Sections;
@@ -13,9 +15,13 @@ import org.shortfall.model.OrderSummary;
 import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.model.Trade;
 
 /** Compares a source's reports with the form that its sessions declare for spreads. It changes no figure. */
 public final class SpreadChecks {
+    /** A spread has at least this many legs. */
+    private static final int LEAST_LEGS = 2;
+
     private final Sections state;
     private final DoubledLegs doubled;
     private final MissingLegs missing;
@@ -70,6 +76,39 @@ public final class SpreadChecks {
                     .toList()
                     .forEach(leg -> doubled.add((Execution) leg.original(), order, true));
         }
+    }
+
+    /** The instrument of each bust in the other form that must answer this one, or an empty name where any will do. */
+    List<String> answersToBust(Trade booked) {
+        boolean comparesLegs = state.versions.has(RuleChange.TOTALS_ARE_CHECKED);
+        if (!OrderSummary.is(booked)) {
+            return List.of(comparesLegs ? missing.symbolOf(booked.instrument()) : "");
+        }
+        List<ReportDetails.DueLeg> legs = comparesLegs ? missing.legsOf((Execution) booked) : List.of();
+        // A leg with no name must not take the bust that a named one needs.
+        return Stream.concat(
+                        legs.stream()
+                                .map(leg -> missing.symbolOf(leg.instrument()))
+                                .filter(name -> !name.isEmpty()),
+                        Stream.generate(() -> ""))
+                .limit(Math.max(LEAST_LEGS, legs.size()))
+                .toList();
+    }
+
+    /** The same for a correction, which needs one for each leg that it is known to change. It precedes {@link #resizeLegs}. */
+    List<String> answersToCorrection(Execution trade, @Nullable ReportDetails details) {
+        List<ReportDetails.DueLeg> legs = details == null ? null : details.legs();
+        List<ReportDetails.DueLeg> before = legs == null ? List.of() : missing.legsOf(trade);
+        if (legs == null
+                || before.isEmpty()
+                || before.contains(ReportDetails.DueLeg.UNKNOWN)
+                || legs.contains(ReportDetails.DueLeg.UNKNOWN)) {
+            return List.of("");
+        }
+        long changed = legs.stream()
+                .filter(leg -> before.stream().noneMatch(leg::mayBe))
+                .count();
+        return Collections.nCopies((int) Math.max(1, changed), "");
     }
 
     /** Takes a trade's correction. If that is a summary, this returns the legs that get another quantity or instrument. */

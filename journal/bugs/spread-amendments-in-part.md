@@ -1,0 +1,13 @@
+# A spread's amendment that fitted only a part of it raised no flag
+
+- **Found by:** A tester of the clients and connectors (a model).
+- **How it showed:**
+  - With `summaries`, a bust for 4 of 10 lots, or one that listed one leg of two, undid the whole spread. A correction to a LastQty of 0 left it whole if its legs gave the order's LegQty.
+  - With `both`, a busted butterfly kept its third leg, and busts in another stock ended a busted summary's flag. One leg's correction ended the flag of a summary that had given three legs new prices.
+- **Cause:** A bust's LastQty was compared only if no leg had a size, and its legs were counted only if they could be read as fills. A LastQty of 0 passed for the whole order's. A summary's bust awaited any two busts of its time, and its correction one for each new quantity.
+- **Fix:** The first three are rejected. A summary's bust awaits one for each leg, in that leg's instrument if the summary names it. Its correction awaits one for each leg whose quantity, instrument or price it changes.
+- **Test:** `DeclaredSpreadsTest`.
+- **Cost:** Nothing for a fill.
+- **Still open:** `DeclaredSpreadsTest` has an expected failure for each.
+  - A summary's own price, symbol and side are not kept, so a bust that contradicts only those undoes the spread that it names.
+  - Another order's amendment in that second can still answer for a leg's: a bust in that leg's instrument, or any correction. Most fills' orders are not kept.
