@@ -160,15 +160,24 @@ final class FeedIntake {
     /**
      * @param moved the name used to mean another instrument, which received its ticks, so the feeds are incomplete
      *     until they send an image
+     * @return the ticks that were held under the name, and have now been passed on
      */
-    void named(int spelling, String name, int id, boolean moved) {
+    List<Held> named(int spelling, String name, int id, boolean moved) {
+        List<Held> released = new ArrayList<>(0);
         if (catalogue.isDefined(id)) {
-            release(id, spelling);
+            released.addAll(release(id, spelling));
+            released.addAll(release(id, name));
             defined(id, name);
         }
         if (moved) {
             feeds.values().forEach(LocalFeed::retract);
         }
+        return released;
+    }
+
+    /** The time of the earliest tick that is held under the name, or {@link Long#MAX_VALUE}. Any thread may ask. */
+    long heldSinceNs(int spelling, String name) {
+        return Math.min(held.firstNs(spelling), held.firstNs(name));
     }
 
     void askForImage(String name) {
@@ -366,7 +375,9 @@ final class FeedIntake {
         passDefined(new Ticks(new int[] {id}, List.of(), new long[] {price}, new long[] {timeNs}), senders);
     }
 
-    private void release(int id, Object key) {
+    /** Returns the ticks that it has passed on. */
+    private List<Held> release(int id, Object key) {
+        List<Held> passed = new ArrayList<>(0);
         for (Held tick : held.take(key)) {
             if (!tick.source().reach().includes(catalogue.feedNameOf(id))) {
                 tick.feeds().forEach(feed -> passOver(feed, id));
@@ -376,11 +387,13 @@ final class FeedIntake {
                     feed.disagreements.watch(id);
                 });
                 passOne(id, tick.price(), tick.timeNs(), tick.feeds());
+                passed.add(tick);
             } else {
                 // The held tick is invalid under the instrument's terms, and it has replaced the valid ticks that came
                 // before it. Those are lost, so no feed's watermark can be vouched for.
                 feeds.values().forEach(LocalFeed::retract);
             }
         }
+        return passed;
     }
 }

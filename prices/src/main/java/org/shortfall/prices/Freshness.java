@@ -70,6 +70,12 @@ public final class Freshness {
 
     private volatile long distrustedFeeds;
 
+    /** By feed, how many names the ledger has given whose held ticks the desk has yet to count. */
+    private final int[] uncountedNames = new int[Limits.MAX_FEEDS];
+
+    /** By feed, the time of the earliest of those ticks. */
+    private final AtomicLongArray uncountedSinceNs = new AtomicLongArray(MissingTicks.noTimes());
+
     // What the ledger has applied. It is set before any answer can reflect it, so the desk may not have heard yet.
     private volatile long manualFeed;
     private volatile long namedFeeds;
@@ -192,6 +198,23 @@ public final class Freshness {
     /** Makes this node's answers on these feeds stale, for doubts that the peers of an older release can't be told of. */
     void distrust(long feeds) {
         distrustedFeeds = feeds;
+    }
+
+    /** A read can overtake the desk, so the age of the instrument's feed counts from this time until the desk runs the result. */
+    synchronized Runnable awaitHeldTicks(int id, long heldSinceNs) {
+        int feed = assignments.feedOf(id);
+        if (feed == FeedAssignments.NO_FEED || heldSinceNs == Long.MAX_VALUE) {
+            return () -> {};
+        }
+        uncountedNames[feed]++;
+        uncountedSinceNs.accumulateAndGet(feed, heldSinceNs, Math::min);
+        return () -> countedHeldTicks(feed);
+    }
+
+    private synchronized void countedHeldTicks(int feed) {
+        if (--uncountedNames[feed] == 0) {
+            uncountedSinceNs.set(feed, Long.MAX_VALUE);
+        }
     }
 
     synchronized void epochNeededAt(long timeNs) {
@@ -344,7 +367,6 @@ public final class Freshness {
         if (asOf.latestMarkNs > bounds.clearlyFutureNs(nowNs)) {
             return Answer.UNKNOWN_AGE;
         }
-        MissingTicks missing = asOf.missing;
         long ageNs = 0;
         for (long rest = feedMask; rest != 0; rest &= rest - 1) {
             int feed = Long.numberOfTrailingZeros(rest);
@@ -352,8 +374,9 @@ public final class Freshness {
             if (watermark == null || (mayBeOutdated && watermark.instrumentsDigest() != assignments.digest(feed))) {
                 return Answer.UNKNOWN_AGE;
             }
-            long lackedNs = Math.min(
-                    missing.oldestNs(feed, valuedSinceNs), asOf.overtaken(feed).timeNs(noticedByNs));
+            // The desk adds held ticks to the missing ones before it ends their wait, so they are read in this order.
+            long lackedNs = Math.min(uncountedSinceNs.get(feed), asOf.missing.oldestNs(feed, valuedSinceNs));
+            lackedNs = Math.min(lackedNs, asOf.overtaken(feed).timeNs(noticedByNs));
             Watermark lowered = lackedNs < watermark.timeNs()
                     ? new Watermark(feed, lackedNs, watermark.heardAtNs(), watermark.instrumentsDigest())
                     : watermark;

@@ -162,9 +162,13 @@ public final class PriceDesk {
         executor.execute(() -> state.wentEx(id, quote));
     }
 
-    /** A name, which has the id {@code spelling} in feeds' messages, means this instrument from now on. */
+    /** A name, which has the id {@code spelling} in feeds' messages, means this instrument from now on. Call this before any answer can reflect it. */
     public void named(int spelling, String name, int instrument) {
-        executor.execute(() -> state.named(spelling, name, instrument));
+        Runnable counted = state.freshness.awaitHeldTicks(instrument, state.heldSinceNs(spelling, name));
+        executor.execute(() -> {
+            state.named(spelling, name, instrument);
+            counted.run();
+        });
     }
 
     /** The ledger applied an epoch, which has this number in answers' tags. */

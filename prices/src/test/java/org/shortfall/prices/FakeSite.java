@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Instrument;
@@ -24,6 +25,8 @@ import org.shortfall.protocol.Marks;
 /** A real desk, with a clock that can be stepped and a ledger that keeps only marks. */
 final class FakeSite implements Clock, PriceDesk.Output {
     record Definition(int id, Instrument terms, int feed) {}
+
+    record Name(int spelling, String name, int id) {}
 
     record Mark(long price, long timeNs) {}
 
@@ -42,6 +45,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     private final FakeShard shard;
     private long monotonicOriginNs;
     PriceDesk desk;
+    Executor deskThread = Runnable::run;
     long wallErrorNs;
     long applyLagNs;
     boolean outOfTouch;
@@ -70,7 +74,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
         epoch = 0;
         desk = new PriceDesk(
                 new PriceDesk.Options(number, 3, shard.random.nextLong()),
-                Runnable::run,
+                task -> deskThread.execute(task),
                 this,
                 () -> unsweptEpochs,
                 this);
@@ -165,6 +169,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
                     tellUnmentioned();
                     desk.inputsJournaled();
                 }
+                case Name(int spelling, String name, int id) -> desk.named(spelling, name, id);
                 case Dividend dividend -> {
                     dividends.put(dividend.id, dividend);
                     lower(dividend.id);
