@@ -44,7 +44,7 @@ public record SessionBookmark(
      * Counts a session's reports of trades since its node started. A report that one copy saves is among each whole copy's others.
      *
      * @param saved those of which it was the first to bring some part
-     * @param others all but the plain fills among those. Two copies may each save a part of any other report
+     * @param others all but the trades that it saved whole. Two copies may each save a part of any other report
      */
     public record Tally(long saved, long others) {
         public static final Tally NONE = new Tally(0, 0);
