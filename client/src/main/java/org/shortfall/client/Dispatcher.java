@@ -17,6 +17,7 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.SpanPart;
 import org.shortfall.model.Subject;
 import org.shortfall.model.Timing;
 import org.shortfall.model.Trade;
@@ -151,7 +152,8 @@ final class Dispatcher {
             });
             batcherOf(input).submit(input, sending, true, withAnswers, watched, index);
         } else if (input instanceof Input.ForAccount || FirmOrder.isOrdered(input)) {
-            batcherOf(input).submit(input, sending, input instanceof GapDismissal, withAnswers, handler, index);
+            boolean needsStamp = input instanceof GapDismissal || (input instanceof SpanPart part && part.isLast());
+            batcherOf(input).submit(input, sending, needsStamp, withAnswers, handler, index);
         } else {
             Handler<Ack> every = new EveryShard<>(batchers.size(), Ack::and, handler);
             batchers.forEach(batcher -> batcher.submit(input, sending, false, withAnswers, every, index));

@@ -288,7 +288,7 @@ record InputEndpoints(
         }
         List<Input> parts = List.copyOf(file.parts());
         requireRoom(parts);
-        return reply(call, admin.forCall(parts).loadSpan(file).thenApply(List::of));
+        return reply(call, admin.forCall(parts).loadSpan(file, call.caller).thenApply(List::of));
     }
 
     private CompletableFuture<HttpReply> schedules(HttpCall call) {

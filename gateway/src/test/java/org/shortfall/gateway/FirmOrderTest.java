@@ -222,6 +222,26 @@ class FirmOrderTest {
     }
 
     @Test
+    void aSpanLoadThatWasHeldUpDoesNotUndoALaterRateClass() {
+        long heldUpNs = System.nanoTime() - Duration.ofHours(1).toNanos();
+        admin.loadSpan(emptySpanFile(1)).join();
+
+        admin.loadSpan(emptySpanFile(2), () -> heldUpNs).handle((_, _) -> true).join();
+
+        assertThat(admin.loadSpan(emptySpanFile(1)).join().outcome()).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    private static SpanFile emptySpanFile(int rateClass) {
+        return new SpanFile(
+                new SpanHeader("LATE", LocalDate.EPOCH, "19700101", LocalDate.EPOCH, Collections.nCopies(16, 0)),
+                List.of(new SpanCommodity(
+                        "LC", "USD", List.of(), List.of(), List.of(), true, List.of(), List.of(), List.of())),
+                List.of(),
+                List.of(),
+                new SpanReading(rateClass, List.of()));
+    }
+
+    @Test
     void aShardThatCannotReachTheDecidingShardForLongIsStaleButHonoursTokens() throws Exception {
         String path = "/v1/accounts/" + holdersOf("SILENT").getLast();
         String secret =

@@ -34,6 +34,7 @@ import org.shortfall.model.span.SpanReading.Basis;
 import org.shortfall.model.span.SpanSeries;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Timed;
 
 /** The account A holds two futures F, whose own contract margin is 100. The journal's date starts at Friday, 2 January 1970. */
@@ -339,6 +340,41 @@ class SpanFilesTest {
         load(file(1, 600, Basis.UNSTATED, 2, "USD"));
 
         assertThat(requirement()).isEqualByComparingTo("1200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 2", "2, 0"})
+    void aLateCopyDoesNotUndoTheRateClassOfALaterLoad(int lateDay, int firstClass) {
+        List<SpanPart> late = file(lateDay, 600, Basis.UNSTATED, 2, "USD");
+        load(file(1, firstClass == 0 ? 900 : 600, Basis.UNSTATED, firstClass, "USD"));
+        long early = stamp();
+        loadUnder(stamp(), file(1, 900, "USD"));
+        desk.restart();
+
+        assertThat(loadUnder(early, late)).isEqualTo(Outcome.REFUSED);
+        assertThat(requirement()).isEqualByComparingTo("1800");
+
+        assertThat(loadUnder(stamp(), late)).isEqualTo(Outcome.SAVED);
+        assertThat(requirement()).isEqualByComparingTo("1200");
+    }
+
+    @Test
+    void aNewerFileOfTheSameRateClassMayOvertakeARepeat() {
+        long early = stamp();
+        loadUnder(stamp(), file(1, 900, "USD"));
+
+        assertThat(loadUnder(early, file(2, 600, "USD"))).isEqualTo(Outcome.SAVED);
+    }
+
+    private long stamp() {
+        return desk.rig.apply(new StampRequest(FRIDAY_S * Desk.SECOND)).number();
+    }
+
+    private Outcome loadUnder(long stamp, List<SpanPart> file) {
+        return desk.rig
+                .apply(new Records(stamp, stamp, false, List.copyOf(file)))
+                .outcomes()
+                .getLast();
     }
 
     @Test

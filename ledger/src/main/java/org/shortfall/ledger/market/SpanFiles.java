@@ -89,6 +89,12 @@ public final class SpanFiles implements Section {
                 && (standing.lacksBases() || rateClassOf(standing.parts().getFirst()) != rateClassOf(part));
     }
 
+    /** Whether the part's clearing house has a file in force for another rate class. */
+    public boolean changesRateClass(SpanPart part) {
+        ClearingHouse standing = inForce.get(part.header().clearingHouse());
+        return standing != null && rateClassOf(standing.parts().getFirst()) != rateClassOf(part);
+    }
+
     private static int rateClassOf(SpanPart part) {
         SpanReading reading = part.reading();
         return reading == null ? SpanReading.MAINTENANCE : reading.rateClass();

@@ -18,10 +18,14 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.StampRequest;
 
-/** The stamp under which each {@link Subject} was last set, so that a call's late copy can't undo a later call. An open gap has one too. */
+/** The stamp under which each {@link Subject} was last set, so that a call's late copy can't undo a later call. An open gap and a clearing house have one too. */
 public final class Stamps implements Section {
     private static final Verdict OVERTAKEN = Verdict.refused(StampRequest.OVERTAKEN);
+    private static final Verdict NOT_GIVEN = Verdict.refused("its stamp was not given by this shard");
     private static final int PAGE_IDS = 1024;
+
+    /** In a snapshot, it stands where a page has the name of its aspect. */
+    private static final String HOUSE = "HOUSE";
 
     private final NameTables names;
 
@@ -32,6 +36,9 @@ public final class Stamps implements Section {
     private record Opened(long stamp, long timeNs) {}
 
     private final Map<String, Opened> gaps = new TreeMap<>();
+
+    /** By clearing house, the latest load that set or repeated its file. */
+    private final Map<String, Long> spanLoads = new TreeMap<>();
 
     private long firstUnissued;
 
@@ -49,7 +56,7 @@ public final class Stamps implements Section {
     /** Applies an input unless its subject has been set under a greater stamp. One that changes nothing counts too. */
     public Verdict inOrder(Subject subject, long stamp, Supplier<Verdict> apply) {
         if (stamp >= firstUnissued) {
-            return Verdict.refused("its stamp was not given by this shard");
+            return NOT_GIVEN;
         }
         int id = idOf(subject);
         if (id != Names.UNKNOWN && stamp < reaching(subject.aspect(), id)[id]) {
@@ -59,6 +66,21 @@ public final class Stamps implements Section {
         id = idOf(subject);
         if (verdict.holds() && id != Names.UNKNOWN) {
             reaching(subject.aspect(), id)[id] = stamp;
+        }
+        return verdict;
+    }
+
+    /** Applies the last part of a SPAN file. Files are ordered by their own dates, but only a stamp orders the choices of a rate class. */
+    public Verdict endSpanLoad(String house, boolean changesRateClass, long stamp, Supplier<Verdict> apply) {
+        if (stamp >= firstUnissued) {
+            return NOT_GIVEN;
+        } else if (changesRateClass && stamp < spanLoads.getOrDefault(house, 0L)) {
+            return Verdict.refused("a later load has chosen another rate class for " + house
+                    + ": load this file again only if it is still wanted");
+        }
+        Verdict verdict = apply.get();
+        if (verdict.holds()) {
+            spanLoads.merge(house, stamp, Math::max);
         }
         return verdict;
     }
@@ -98,7 +120,7 @@ public final class Stamps implements Section {
         return stamps;
     }
 
-    /** The first item is the counter with the gaps, and each other one a page that is not empty. */
+    /** The first item is the counter with the gaps, and each other one a clearing house's stamp or a page that is not empty. */
     @Override
     public Items freeze() {
         List<Consumer<ByteWriter>> items = new ArrayList<>();
@@ -110,6 +132,8 @@ public final class Stamps implements Section {
                 open.forEach((gap, opened) -> out.string(gap).i64(opened.stamp).i64(opened.timeNs));
             });
         }
+        spanLoads.forEach((house, stamp) ->
+                items.add(out -> out.bool(true).string(HOUSE).string(house).i64(stamp)));
         latest.forEach((aspect, stamps) -> {
             for (int from = 0; from < stamps.length; from += PAGE_IDS) {
                 int firstId = from;
@@ -132,7 +156,12 @@ public final class Stamps implements Section {
             }
             return;
         }
-        Subject.Aspect aspect = Subject.Aspect.valueOf(item.string());
+        String kind = item.string();
+        if (kind.equals(HOUSE)) {
+            spanLoads.put(item.string(), item.i64());
+            return;
+        }
+        Subject.Aspect aspect = Subject.Aspect.valueOf(kind);
         int firstId = (int) item.varint();
         long[] page = new long[PAGE_IDS];
         item.column(page, PAGE_IDS);
