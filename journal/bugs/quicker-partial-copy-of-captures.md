@@ -6,5 +6,5 @@
 - **Fix:** A report of a trade is no repeat if the copy saved all of it, whatever its form.
 - **Test:** `TallyTest`.
 - **Rejected:** Counting only duplicates as repeats. Two whole copies may each save one side of a capture or one leg of a spread, and would then be taken for partial.
-- **Not mended:** A bust, a correction or a summary that books no leg still hides one missing fill.
+- **Not mended:** A bust, a correction or a summary that books no leg still hides one missing fill. `TallyTest.aBustThatACopyBringsFirstDoesNotPassForARepeat` is expected to fail.
 - **Cost:** None. The tally reads each batch's results once less.

@@ -5,6 +5,7 @@ import static org.shortfall.fix.Result.DUPLICATE;
 import static org.shortfall.fix.Result.SAVED;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.SessionBookmark.Tally;
 
@@ -35,12 +36,15 @@ class TallyTest extends BookerFixture {
     }
 
     @Test
-    void soIsABustThatBothCopiesMaySave() {
+    @ExpectedToFail(
+            value = "Both copies may save a bust, so one that a copy brings first hides a fill that it lacks",
+            withExceptions = AssertionError.class)
+    void aBustThatACopyBringsFirstDoesNotPassForARepeat() {
         book(report("17=1"));
 
         beginCopy();
-        assertThat(book(report("17=B|150=H|19=1"))).containsExactly(SAVED);
-        assertThat(booker.tally()).contains(new Tally(1, 1));
+        book(report("17=B|150=H|19=1"));
+        assertThat(booker.tally()).contains(new Tally(1, 0));
     }
 
     private void beginCopy() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Expiry;
@@ -364,9 +363,6 @@ class ValuesInTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Version 6 did not record when an option's terms last changed",
-            withExceptions = AssertionError.class)
     void soDoesOneThatCameBeforeTheUpgrade() {
         assertEarlyDeliverableIsFlagged(Version.V6);
     }

@@ -53,7 +53,7 @@ public final class Definitions {
         twins = new TwinOptions(state);
         state.versions.onActivation(RuleChange.INDEX_OPTIONS_STATE_SETTLEMENT, settlements::doubtStored);
         state.versions.onActivation(
-                RuleChange.EARLY_TERMS_WAIT, () -> state.instruments.forEachListed(new EarlyTerms(state)::holdBack));
+                RuleChange.EARLY_TERMS_WAIT, () -> state.instruments.forEachListed(new EarlyTerms(state)::upgrade));
         state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
         state.versions.onActivation(RuleChange.RETURNS_TO_OLD_TERMS_ARE_FLAGGED, state.replacedRates::noteUpgrade);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, state.replacedRates::retire);

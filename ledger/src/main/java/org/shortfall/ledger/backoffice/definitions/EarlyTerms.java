@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.definitions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.backoffice.splits.Splits;
@@ -13,6 +14,7 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.RuleChange;
@@ -37,6 +39,27 @@ public record EarlyTerms(Sections state) {
         }
     }
 
+    /**
+     * Version 6 kept in every shard when a strike changed, but not a deliverable. So one that neither the multiplier nor an
+     * action explains counts as changed by that version's last input.
+     */
+    void upgrade(int id) {
+        holdBack(id);
+        if (state.instruments.isOption(id) && !state.adjustments.isSettled(id)) {
+            long changedNs =
+                    hasOwnDeliverable(id) ? state.versions.step().lastInputNs() : state.arrivals.strikeChangedNs(id);
+            state.latestTerms.ofInstruments.set(id, Set.of(TermColumn.EARLIER_REDEFINITION), changedNs);
+            doubt(id);
+        }
+    }
+
+    private boolean hasOwnDeliverable(int option) {
+        Instrument terms = state.instruments.given(option);
+        Conversion latest = state.adjustments.of(option).latestConversion();
+        return !Conversion.delivers(terms)
+                .equals(latest == null ? terms.exactMultiplier() : Conversion.delivers(latest.terms(latest.before())));
+    }
+
     private void review(int id) {
         holdBack(id);
         doubt(id);
@@ -59,7 +82,9 @@ public record EarlyTerms(Sections state) {
     }
 
     void doubt(int option) {
-        long changedNs = new ContractTimes(state).timeNs(option, TermColumn.REDEFINITION);
+        ContractTimes times = new ContractTimes(state);
+        long changedNs = Math.max(
+                times.timeNs(option, TermColumn.REDEFINITION), times.timeNs(option, TermColumn.EARLIER_REDEFINITION));
         if (changedNs == TermTimes.NEVER
                 || !state.instruments.isOption(option)
                 || state.adjustments.isSettled(option)) {

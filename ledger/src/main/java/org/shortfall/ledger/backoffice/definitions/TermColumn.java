@@ -77,7 +77,9 @@ public enum TermColumn {
     /** No column: the time of the latest split that came under a name. Every shard keeps it, by the name's own id. */
     SPLIT_UNDER_NAME,
     /** No column: it is set for a stock that was absorbed before version 7, while that may have been a rename. Every shard keeps it. */
-    UNTYPED_JOIN;
+    UNTYPED_JOIN,
+    /** No column: what the upgrade to version 7 could tell of an earlier {@link #REDEFINITION}. Every shard keeps it. */
+    EARLIER_REDEFINITION;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =
