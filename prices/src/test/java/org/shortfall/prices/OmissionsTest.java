@@ -15,9 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
+import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Watermark;
 
 /** An instrument that a feed's new image leaves out. */
 class OmissionsTest {
@@ -253,6 +257,93 @@ class OmissionsTest {
         silent.set(dead);
         assertStaleThroughout(OLD);
         assertDropped(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a follower believes a leader of version 6, which journals a watermark before the drop that goes with it",
+            withExceptions = AssertionError.class)
+    void aShortImageMakesNothingFreshUnderALeaderOfVersion6() {
+        silent.set(0, 3);
+        shard.time.runMs(1_000);
+        shard.commitsStalled = true;
+        imageEverywhere("OTHER");
+
+        // This is the epoch that version 6 cuts at once. Its drop follows at its next review.
+        Epoch last = shard.epochs().stream()
+                .filter(epoch -> !epoch.watermarks().isEmpty())
+                .toList()
+                .getLast();
+        long cutAtNs = shard.site(A).monotonicNs();
+        Watermark watermark = new Watermark(
+                0, shard.time.nowNs, cutAtNs, last.watermarks().getFirst().instrumentsDigest());
+        shard.journal(new Epoch(
+                shard.time.nowNs,
+                last.leaderBoot(),
+                cutAtNs,
+                Epoch.KEEP_DATES,
+                Marks.NONE,
+                List.of(watermark),
+                List.of(),
+                List.of(),
+                Marks.NONE));
+        shard.time.runMs(10);
+        assertThat(shard.site(B).holdersAgeMs(OLD)).isGreaterThan(250);
+    }
+
+    @Test
+    void aCopyThatNamesItAndDiesLeavesItStale() {
+        nameItAtACopyThatDies(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the leader takes a peer to have an instrument until that peer has applied its mention and said otherwise",
+            withExceptions = AssertionError.class)
+    void soItDoesWhileThePeersAreBehindWithTheJournal() {
+        nameItAtACopyThatDies(600);
+    }
+
+    private void nameItAtACopyThatDies(long peersLagMs) {
+        imageEverywhere("OTHER");
+        shard.time.runMs(600);
+        delayPeers(peersLagMs);
+        send(A, false, "OLD");
+        shard.time.runMs(20);
+
+        silent.set(A);
+        shard.time.runMs(250);
+        assertStaleThroughout(OLD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "150, false", "0, true"})
+    void theLeadersDeadCopyDoesNotNameItAgain(long peersLagMs, boolean feedGainsAnInstrument) {
+        silent.set(A);
+        send(B, true, "OTHER");
+        send(C, true, "OTHER");
+        shard.time.runMs(1_500);
+        delayPeers(peersLagMs);
+        if (feedGainsAnInstrument) {
+            shard.define(2, FakeFeed.stock("LATER", "main"), 0);
+        }
+        assertStaleThroughout(OLD);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "once a feed's instruments change, a dead copy's watermark replaces a later one, so it may name them",
+            withExceptions = AssertionError.class)
+    void norDoesItWhenItsFeedGainsAnInstrumentWhileThePeersAreBehind() {
+        theLeadersDeadCopyDoesNotNameItAgain(150, true);
+    }
+
+    private void delayPeers(long lagMs) {
+        shard.site(B).applyLagNs = lagMs * MS;
+        shard.site(C).applyLagNs = lagMs * MS;
     }
 
     private void assertStaleThroughout(int id) {
