@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -34,6 +35,7 @@ import org.shortfall.model.Schedule;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Restoration;
@@ -225,6 +227,82 @@ class TwinAccountsTest {
                                 ? ContractDesk.adjustment("P", null, "100", null, 20, 300)
                                 : new PriceConfirmation("P", "kim", "its terms stand", 300 * SECOND)));
         assertThat(objection(shards)).isEmpty();
+    }
+
+    static Stream<Input> underAFormerSymbol() {
+        return Stream.of(
+                new Dividend("dividends", 1, "OLD", 4 * ONE, 15 * SECOND), new Tick("OLD", 8 * ONE, 15 * SECOND));
+    }
+
+    @ParameterizedTest
+    @MethodSource("underAFormerSymbol")
+    void anInputThatWaitsUnderAFormerSymbolKeepsARecoveryOpenUntilThatIsDefined(Input input) {
+        ShardPair shards = resendWithNoFormerSymbol(input, SymbolChange.Type.RENAME);
+        ContractDesk.restart(shards.second);
+        assertThat(objection(shards).orElseThrow()).contains("inputs that wait for OLD.", "--except");
+
+        sendAgain(shards, Stream.of(Rows.terms("OLD kind=stock price=10 stated_at=10")));
+        assertThat(objection(shards)).isEmpty();
+        for (Desk shard : List.of(shards.first, shards.second)) {
+            shard.fill("A", "NEW", 100, "10", 12);
+        }
+        assertThat(shards.second.cash("A")).isEqualByComparingTo(shards.first.cash("A"));
+        assertThat(shards.second.equity("A")).isEqualByComparingTo(shards.first.equity("A"));
+    }
+
+    @Test
+    void aWaitUnderAMergedStockIsEndedByAnException() {
+        ShardPair shards = resendWithNoFormerSymbol(new Tick("OLD", 8 * ONE, 15 * SECOND), SymbolChange.Type.MERGER);
+        shards.second.fill("A", "OLD", 100, "10", 12);
+
+        assertThat(objection(shards)).isPresent();
+        assertThat(objection(shards, "OLD", "NEW")).isEmpty();
+        shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("OLD", "NEW")));
+        shards.carry();
+        assertThat(stateOf(shards.second).isRecovering()).isFalse();
+        assertThat(shards.second.rig.margin("A").incomplete()).isTrue();
+    }
+
+    @Test
+    void soIsOneUnderAFormerSymbolWhichFlagsTheHoldersOfThePresentOne() {
+        ShardPair shards = resendWithNoFormerSymbol(new Tick("OLD", 8 * ONE, 15 * SECOND), SymbolChange.Type.RENAME);
+        shards.second.fill("A", "NEW", 100, "10", 40);
+
+        assertThat(objection(shards, "X")).isPresent();
+        assertThat(objection(shards, "OLD")).isPresent();
+        assertThat(objection(shards, "OLD", "NEW")).isEmpty();
+        shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("OLD", "NEW")));
+        shards.carry();
+        assertThat(ContractDesk.doubts(shards.second, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
+        assertThat(objection(shards)).isEmpty();
+    }
+
+    /** The second shard has lost OLD, which became NEW. The operator sends the rest again, and defines only NEW. */
+    private static ShardPair resendWithNoFormerSymbol(Input input, SymbolChange.Type type) {
+        ShardPair shards = new ShardPair();
+        Input change = new SymbolChange("OLD", "NEW", 20 * SECOND, type);
+        shards.decide(10, Rows.terms("OLD kind=stock price=10 stated_at=10"));
+        if (type == SymbolChange.Type.MERGER) {
+            shards.decide(10, Rows.terms("NEW kind=stock price=10 stated_at=10"));
+        }
+        shards.first.clock(30);
+        shards.second.clock(30);
+        shards.decide(30, input, change);
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+        sendAgain(shards, Stream.of(input, change, Rows.terms("NEW kind=stock price=10 stated_at=200")));
+        return shards;
+    }
+
+    @Test
+    @ExpectedToFail(value = "Shards do not compare prices that were set by hand", withExceptions = AssertionError.class)
+    void aLostPriceThatWasSetByHandKeepsARecoveryOpen() {
+        ShardPair shards = new ShardPair();
+        shards.decide(20, new Tick("X", 80 * ONE, 15 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards)).isPresent();
     }
 
     @Test

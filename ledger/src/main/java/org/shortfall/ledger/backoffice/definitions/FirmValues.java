@@ -25,9 +25,12 @@ public final class FirmValues {
     private static final Set<TermColumn> COMPARED = TermColumn.where(
             TermColumn.ofInstruments(), column -> column != TermColumn.PRICE && column != TermColumn.GOOD_UNTIL);
 
+    private static final String EXCEPTED = "excepted";
+
     private final Set<Integer> excepted;
     private final int shard;
     private final boolean isRecovering;
+    private final List<String> awaited;
     private final Map<String, Supplier<Object>> instruments = new HashMap<>();
     private final Map<String, Object> others = new HashMap<>();
 
@@ -39,6 +42,7 @@ public final class FirmValues {
                 .collect(Collectors.toSet());
         shard = state.progress.tag().shard();
         isRecovering = state.recoveries.isOpen();
+        awaited = isRecovering ? state.lostNames.awaited() : List.of();
         state.instruments.forEachListed(id -> {
             if (!state.names.instruments().isForgotten(id)
                     && state.names.instruments().survivor(id) == id) {
@@ -52,6 +56,8 @@ public final class FirmValues {
                 instruments.put(alias, value);
             }
         });
+        // A name that this shard awaits can agree only with a shard that has excepted it.
+        awaited.forEach(name -> instruments.putIfAbsent(name, () -> EXCEPTED));
         state.calendar.toCome().stream()
                 .filter(split ->
                         !this.excepted.contains(state.names.instruments().id(split.instrument())))
@@ -77,7 +83,7 @@ public final class FirmValues {
         if (excepted.contains(id)
                 || (state.instruments.isOption(id)
                         && excepted.contains(state.instruments.get(id).terms().underlying()))) {
-            instruments.put(name, () -> "excepted");
+            instruments.put(name, () -> EXCEPTED);
             return;
         } else if (state.adjustments.isSettled(id)) {
             instruments.put(name, () -> "settled");
@@ -142,7 +148,7 @@ public final class FirmValues {
 
     /** On any thread. */
     public FirmState fingerprints() {
-        FirmState all = new FirmState(shard, isRecovering, new HashMap<>(), new HashMap<>());
+        FirmState all = new FirmState(shard, isRecovering, new HashMap<>(), new HashMap<>(), awaited);
         instruments.forEach((name, value) -> all.instruments().put(name, fingerprint(value.get())));
         others.forEach((name, value) -> all.others().put(name, fingerprint(value)));
         return all;

@@ -88,6 +88,11 @@ public final class LostNames implements Section {
         }
     }
 
+    /** The names for which inputs still wait, in order. */
+    public List<String> awaited() {
+        return List.copyOf(byName.keySet());
+    }
+
     /** A name that is defined only long after the recovery has ended is a new listing's. */
     private boolean isOfThisRecovery(Carried batch) {
         return state.recoveries.isOpen() || batch.acceptedNs() >= state.arrivals.nowNs() - Splits.TWINS_APART_NS;
