@@ -5,4 +5,4 @@
 - **Cause:** A carried input with an unknown name was refused, and nobody reads that verdict.
 - **Fix:** `LostNames` keeps it, and applies it as of its own batch once the name is back, except for the terms that have been stated later. Stopping the shard's queue instead would also have stopped the lost definition.
 - **Test:** `RecoveredShardTest.whatIsSavedUnderALostNameWaitsForIt`.
-- **Cost:** A new part of the snapshot. The recovery [can't end](recovery-drops-inputs-under-a-former-symbol.md) while an input waits, unless its instrument is excepted. The kept inputs then no longer apply after 14 days.
+- **Cost:** A new part of the snapshot. The recovery [can't end](recovery-holds-inputs-under-a-former-symbol.md) while an input waits, unless its instrument is excepted. The kept inputs then no longer apply after 14 days.

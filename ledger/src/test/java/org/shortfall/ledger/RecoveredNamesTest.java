@@ -113,10 +113,7 @@ class RecoveredNamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The latest row defines only the new symbol, so inputs under the old one wait for good",
-            withExceptions = AssertionError.class)
-    void aPriceUnderItsFormerSymbolComesBackFromItsLatestRow() {
+    void aPriceUnderItsFormerSymbolKeepsTheRecoveryOpenUntilItsFirstRowBringsItBack() {
         List<Input> lost = List.of(new Tick("N", price("80"), 25 * SECOND), rename("N", "Y", 30));
         shards.decide(10, Rows.terms("N kind=stock price=100 stated_at=10"));
         first.fill("A", "N", 10, "100", 20);
@@ -126,7 +123,10 @@ class RecoveredNamesTest {
         send(Rows.terms("Y kind=stock price=100 stated_at=65"));
         send(lost.getFirst());
         second.fill("A", "Y", 10, "100", 20);
+        assertThat(TwinAccountsTest.objection(shards).orElseThrow()).contains("inputs that wait for N.");
 
+        send(Rows.terms("N kind=stock price=100 stated_at=10"));
+        assertThat(TwinAccountsTest.objection(shards)).isEmpty();
         assertAlike("Y");
     }
 

@@ -391,7 +391,7 @@ class TwinAccountsTest {
         }
     }
 
-    private static Optional<String> objection(ShardPair shards, String... excepted) {
+    static Optional<String> objection(ShardPair shards, String... excepted) {
         return stateOf(shards.first, excepted).objectionWith(stateOf(shards.second, excepted));
     }
 
