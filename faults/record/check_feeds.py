@@ -52,6 +52,9 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
         and a["row"]["effective"] <= x["row"].get("time", x["row"].get("fill_time"))
         and x["t0"] < a["t1"]
     }
+    # A lost action may come again behind a later split. Its holders are then rightly flagged until an operator confirms the stock.
+    resent = [a["row"] for a in rec.get("again", [])]
+    with_resent_action = {a["instrument"] for a in H["actions"] if a["row"] in resent}
     by_tag: dict[tuple[str, int, int], tuple[str, str, set[str], float]]
     by_id, by_tag, healed = {i: {x.id: x for x in ticks} for i, ticks in M.ticks.items()}, {}, defaultdict(list)
     for r in H["reads"] + finals:
@@ -102,9 +105,10 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
         if name in M.defined and flags(r) == {"suspense"} and r["t0"] < H.get("calm", INF):
             continue
         doubts = [x for x in r["reasons"] if x["flag"] == "incomplete" and (x["reason"], x.get("input")) not in early]
-        expect(
-            "Honest: splits, dividends and faulty feeds raise no doubt", not doubts or rec.get("lost", INF) < r["t1"], r
-        )
+        if "?" not in r["mode"] and r["t0"] > rec.get("dismissed", INF) and name not in with_resent_action:
+            expect("Recovery: other stocks raise no doubt after the dismissal", not doubts, r)
+        elif r["t1"] <= rec.get("lost", INF):
+            expect("Honest: splits, dividends and faulty feeds raise no doubt", not doubts, r)
         if doubts:
             continue
         if not shares:
@@ -135,10 +139,7 @@ def check(H: Json, expect: Expect, count: Counter[str]) -> None:
             [M.modes.get((M.feed[name], s, int(r["when"] / 2))) for s in "abc"],
             r,
         )
-        if name in M.drops and r["t0"] < H["old_nodes_until"][r["shard"]] and M.has_just_returned(name, r["when"]):
-            # The old release has this bug: journal/bugs/watermark-overtakes-its-omissions.md.
-            count["  answers of the old release just after a feed's return"] += 1
-        elif name in M.drops:
+        if name in M.drops:
             expect(
                 "Fresh: a symbol that the feed has dropped is stale",
                 not (

@@ -107,6 +107,10 @@ FEEDS: Spoils = {
         "Recovery: every",
         lambda H: read(H, "H", lambda r: "recovered" in str(r), 0).update(stale=False),
     ),
+    "a doubt outlasts a recovery": (
+        "Recovery: other",
+        lambda H: final(H, "H1-PLAIN")["reasons"].append(dict(flag="incomplete", reason="disputed_action")),
+    ),
 }
 FLOOD: Spoils = {
     "a fill is lost": ("Saved: the final", lambda H: add(final(H, "F"), "equity", -1)),

@@ -498,7 +498,6 @@ def fault(kind: str) -> str:
         c.builds[node] = c.first_build if kind == "downgrade" else ROOT
         if all(c.builds[s + node[1]] == ROOT for s in "abc"):
             H["upgrade"]["may_be_active"] = min(H["upgrade"]["may_be_active"], now())
-            H["old_nodes_until"][int(node[1])] = min(H["old_nodes_until"][int(node[1])], now())
         restart(node)
         time.sleep(3)
     elif kind == "activate":

@@ -85,13 +85,6 @@ class Market:
     def is_dropped(self, name: str, message: int) -> bool:
         return any(a <= message < b for a, b in self.drops.get(name, ()))
 
-    def has_just_returned(self, name: str, t: float) -> bool:
-        """Whether a copy of its feed has come back within half a second before that time."""
-        period, feed = int(t / 2), self.feed[name]
-        return t % 2 < 0.5 and any(
-            self.modes.get((feed, site, period - 1)) == "dead" != self.modes.get((feed, site, period)) for site in "abc"
-        )
-
     def terms(self, name: str, t: float) -> tuple[int, Decimal]:
         """Shares for each original one at that time, and the dividends that it has had."""
         past = [a for a in self.actions.get(name, ()) if a["at"] <= t]

@@ -2,7 +2,8 @@
 
     python3 record.py --seed N --seconds S [--load ledgers|margins|feeds|flood] [--faults a,b] [--save FILE]
 
-Run it from the project's root. It exits with 1 if a promise broke, and with 2 if the recorder itself failed. It takes up to 96 ports from BASE_PORT.
+Run it from the project's root. It exits with 1 if a promise broke, with 2 if the recorder itself failed, and with 3 if too few ages were checked.
+It takes up to 96 ports from BASE_PORT.
 The seed fixes the requests and the faults, but not their timing. README.md lists the options, the faults and the checks.
 """
 import importlib

@@ -49,7 +49,6 @@ H |= {
 }
 # From when the new rules may be active, and from when every node knows the declared sessions.
 H["upgrade"] = dict(may_be_active=INF if args.upgrade_from else 0, declared=0)
-H["old_nodes_until"] = dict.fromkeys(range(1, args.shards + 1), INF if args.upgrade_from else 0)  # By shard.
 c = Cluster(
     args.shards - args.reshard,
     wan=True,
