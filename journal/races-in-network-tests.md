@@ -27,3 +27,19 @@ We did not make the benchmark's venue begin at 1 again after an unanswered Logon
 ## What is left
 
 `MissedRevocationTest` gives a revocation 2 s to reach a session, and `ScopeTest` has 10 s to use a token. A longer stall fails them.
+
+## Review
+
+A reviewer (a model) that wrote none of these changes read them against the promises. It planted no bug, and changed no test, since each way to tighten one would depend on speed again.
+
+| Change | Verdict |
+|---|---|
+| `HttpCluster.send` | As strict about the promises. A 503 has an unknown outcome, and the caller is told to send it again. Every other reply is judged, so a test that expects a refusal still fails on a 200 |
+| Reading again after a stall's mark | **Slightly weaker.** A needless `slow_call`, `out_of_touch` or `shard_behind` that passes by itself is no longer noticed, and the marked answer is not judged. One that lasts fails the test, and the unmarked answer must have the same figures and reasons as before |
+| `LongCallTest` | **Weaker, about no promise.** A second call that is only sometimes held behind the long one can pass. One that always is still fails |
+| `FirmOrderTest` | As strict. The holder must now be flagged after the bystander is clear, which is stricter |
+| `TokenTest` | As strict, and its expected failure is stricter |
+| `MinorityTest` | As strict. Only reads that must succeed are sent again, and the stopped nodes stay down meanwhile. Each refusal is still one call |
+| `ShardsTest`, `EnvelopeTest`, `RawVenue` and the fixtures' waits | As strict. Every answer that `ShardsTest` gets must still be stale or flagged |
+| `BenchTest` | Its checks are unchanged. On a very slow machine the outage may begin after the last fill, and the test then shows less |
+| `faults/run` | As strict. A script that passed never failed the build |

@@ -132,7 +132,7 @@ A fourth tester (a model) had six cores, which also ran builds and unit tests. S
 The earlier runs' open causes were settled too.
 
 - **Cause 13.** A repeat with an earlier time may now pass quietly only if its original was undated, and no node of its shard showed version 7 just before.
-  The fresh answer came 57 ms after all three copies of its feed had returned, which fits [a bug of the old release](bugs/watermark-overtakes-its-omissions.md). That is excused for half a second after a dead copy returns, while the shard has an old node.
+  The fresh answer came 57 ms after all three copies of its feed had returned, which fits [a bug of the old release](bugs/watermark-overtakes-its-omissions.md). That was excused for half a second after a dead copy returned, while the shard had an old node. [It no longer is](#checks-that-were-tightened).
 - **Cause 14 is a false flag, and is open.** A shard dates the Logon of the copy that stands in as late as it can have been, here at 23.79 s, and that of the failed copy as early, here by 23.67 s.
   The nodes logged them at 23.58 s and 23.90 s. Any allowance could hide a fill that only the failed copy had, so none was made.
 - **Cause 15.** The story dismisses only its conflict.
@@ -140,6 +140,57 @@ The earlier runs' open causes were settled too.
 
 No second case of cause 12 was found. The journals of four upgrades were replayed straight on, and again through a snapshot every 100 entries, and none of 716 comparisons differed.
 The fields and sections that version 7 adds to the ledger's snapshots were also read for a change under version 6. They are those of FIX sessions, dividends, former names, doubts, recoveries, lost names and missed sessions.
+
+## Runs of `08e08192`
+
+A fifth tester (a model) had five cores of a machine whose load average was 50 to 125. No seed was run twice, and 930001 never started, as a port was taken.
+"Own" is that tester's own recorder, whose copies of a feed leave out different instruments, and whose instruments change feeds. It is not in this repository.
+
+| Seed | Load | Faults | Verdict |
+|---|---|---|---|
+| 930002 | `feeds`, three shards | 3: flapping links, a pause, a lost disk | **Failed** (20) |
+| 930003 | `feeds`, two shards | An upgrade from `2925636e` | **Failed** (21) |
+| 930004, 930006 | Own | Pauses and faults of links, and kills in the second | Held |
+| 930005 | Own, one shard to three | A reshard whose hosts got the file at different times, with a kill and a cut | Held |
+| 930007 | Own | An upgrade, with pauses | **Failed** (21) |
+| 930008 | Dead feeds, and whose answers they make stale | | **Failed** for one needlessly stale answer in 99 rounds, probably through a stall |
+| 930009 | Own, three shards | A hung disk, a pause and a dark site, of 24 s each | Held |
+| 930010 | `flood`, nine voters | 10, with lone nodes, lost disks and power cuts | Held for 328,029 rows |
+| 930011 | Own, nine voters | An upgrade, and then faults of nodes, disks and links | Held |
+| 930012 | Own | A new leader, and a follower of version 6 | Held |
+| 930013 | Own | A leader of version 6, and new followers | **Failed** (21) |
+| 930014 | Own | An upgrade of every node | Held |
+| 930015 | `margins` | 4: a replaced machine wakes, twice; stepped clocks; a hung disk with a site dark | Held |
+| 930016 | `ledgers` | Old, rotten and failing disks | Held |
+| 930017 | `feeds` | 18: kills, pauses and faults of links | **Failed** (22) |
+| 930018 | Own, nine voters, one shard to two | A reshard as in 930005 | **Failed** (23) |
+| 930019 | Own, two shards | Pauses, and copies that lag | Held |
+
+No run lost or doubled a saved input, gave two values for a tag, or took a token's holder back.
+
+20. A node with a lost disk was not ready in 90 s, with the cores 2% idle, so the run ended before its final exports. Its warm-up began again at every stall, which a script showed twice and which has since been fixed. No other check failed, but only 52 of 5,409 answers had their ages checked.
+21. The old release's: while a node of version 6 leads, answers pass as fresh that lack a tick, at upgraded nodes too. In 930013 that was 58 of 7,629 fresh answers, and in 930007 it was 103, of which the worst was 3.6 s behind.
+    None of 17,448 did under a new leader. In 930003, 15 fresh answers lacked a tick or a correction, and two on a dropped symbol were fresh, all at nodes of version 6.
+22. The product's. One of 19,165 fresh answers had the old symbol's last price, just after a late change of symbol. A script showed it in 23 of 24 reads with no fault.
+23. Not traced. One export had two instruments at old prices, which lacked ticks from over a second later. Both answers were stale, but stated an age of 317 ms. Run 930019 was aimed at it, and did not repeat it.
+
+### Checks that were tightened
+
+That tester also judged the recorder against the promises, and a reviewer (a model) then changed three checks.
+
+- **A dropped symbol has no excuse in an upgrade.** The promise makes none. So an upgrade from `2925636e` under `feeds` can fail, for cause 21.
+- **A check of ages needs 500 answers.** With fewer it is "not shown", and the recorder exits with 3 unless something broke. CI does not run the recorder, so no build depends on that count.
+- **A recovery's dismissal ends the allowance for doubts**, except in a stock with a resent action. A first try had no exception, and failed 237 of 1,345 answers in run 939001. Those flags were true:
+  the recovered shard 1 refused lost splits that came again behind a later split, and took lost dividends as late. Only an operator ends such a doubt, and the recorder confirms no stock.
+
+### What the recorder still lacks
+
+- All copies of a feed drop a symbol at the same message, and no instrument changes its feed.
+- `feeds` checks the ages only of fresh answers, and not of those that may lack a late action. `flood` checks none, and makes few reads.
+- The daily venue trades only outside its declared hours, and discards no fill. No load has a period of hours that begins or ends, or a holiday.
+- `span_overdue` is allowed in an upgrade, but never required.
+- Between a recovery's loss and its dismissal, any doubt is allowed in every shard.
+- An upgrade has no other fault, and a reshard gives every host the file at once.
 
 ## Bugs of the first runs
 

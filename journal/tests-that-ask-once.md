@@ -37,3 +37,17 @@ Their logs showed nodes that first listened after 20 to 29 s, and began to serve
 ## What is left
 
 `DayIT` and `DarkDropCopyIT` require that a live FIX session raises no flag, which a stall of over a second can break. Commands still give up after 10 s. Asking again there would hide a false flag or an outage.
+
+## Review
+
+A reviewer (a model) that wrote none of these changes read them against the promises. It planted no bug, and changed no test.
+
+| Change | Verdict |
+|---|---|
+| `tryReshard` and `reshard` | As strict. Only one refusal is passed over, and it changes nothing. `TwoReshardsIT` is stricter |
+| `awaitFiles` and `backup`, and the read in `DivergenceIT` | As strict. No promise puts a saved input on one particular disk, and the files must still give the same figures |
+| `awaitUp` waits for verified votes | As strict. `/readyz` waits for that too, and a node that is never verified now fails the test |
+| `UpgradeIT` | As strict. The tokens must get the same statuses, and both shards must now take the new rules |
+| `WitnessesIT`, `OutagesIT` and `DropCopyIT` | As strict. A 503 that names a FIX session fails at once |
+| Longer limits for a start and a first call | No promise states those times |
+| `DarkDropCopyIT` | As strict about `incomplete`. It no longer notices a needless `stale` mark that passes within a minute. That can't be told from a stall, so it stays |
