@@ -153,6 +153,8 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [bugs-with-no-fix.md](bugs-with-no-fix.md): A review of the bugs that were judged to have no fix.
 - [what-prices-cannot-show.md](what-prices-cannot-show.md): The open bugs of prices, and what each fix would need.
 - [starved-tests.md](starved-tests.md): What failed on a machine short of CPU, and why.
+- [tests-that-ask-once.md](tests-that-ask-once.md): Network tests that waited for less than their next call needed.
+- [races-in-network-tests.md](races-in-network-tests.md): Races in the network tests.
 - [what-a-member-holds.md](what-a-member-holds.md): Whole snapshots, standstills, memory images and the high-water file.
 
 ## Mending 0.4.0
