@@ -9,3 +9,11 @@
   No fix was tried for the late split: an accrual does not keep the quantity that it was worked out on.
 - **Test:** `RareWeeksTest.aDividendFromBeforeTheOpeningCountsThoughItComesAfterAStatement`, which failed without the fix. `aLateSplitCorrectsADividendFromBeforeTheOpening` is expected to fail.
 - **Cost:** None for a fill.
+
+## The fix paid one with no pay date twice
+
+- **Found by:** A tester of the fixes (a model), on real processes.
+- **How it showed:** A dividend with no pay date was loaded after a statement. It had been paid before the opening, and was paid again: 11,100 for 11,000, under `dividend_in_opening`. Its pay date did not take that back.
+- **Fix:** Only a dividend with a pay date is paid so. One without it waits for the next statement, as it did before, and as it does when it is loaded first.
+- **Test:** `MoneyReportedTwiceTest.oneWithNoPayDateThatWasPaidBeforeTheOpeningIsNotPaidAgain`, which failed without the fix.
+- **Still open:** The cash lacks a late dividend until the next statement if its pay date comes in a later row, or if the only statement has the opening's own cut-off. Both are flagged, and that class has them as expected failures.

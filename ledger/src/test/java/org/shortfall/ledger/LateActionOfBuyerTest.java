@@ -169,6 +169,20 @@ class LateActionOfBuyerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 0", "30, 50"})
+    void soItIsIfThatChangeIsRefusedForHavingNoType(long renamedS, long mergedS) {
+        splitXAndKeepItsPrice();
+        save(new SymbolChange("Y", "NEW", mergedS * SECOND));
+        assertThat(desk.refusal(new SymbolChange("X", "NEW", renamedS * SECOND)))
+                .contains("state type");
+        restart(desk);
+
+        save(Action.STOCK_DIVIDEND.of("Y", 50));
+
+        assertThat(doubts(desk, "A")).contains(DISPUTED_ACTION);
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aMergerIsRememberedWhenTheBuyerIsJoinedToAnotherOfItsNames(Action action) {
         save(

@@ -108,6 +108,52 @@ class MoneyReportedTwiceTest {
     }
 
     @Test
+    void aLateDividendIsPaidIfAStatementHasLeftItOut() {
+        assertPaidAfterAStatementOf(50);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A statement at the opening's cut-off is not told from the opening",
+            withExceptions = AssertionError.class)
+    void soItIsIfThatStatementHasTheOpeningsCutOff() {
+        assertPaidAfterAStatementOf(30);
+    }
+
+    private void assertPaidAfterAStatementOf(long hour) {
+        open(30, 0, 100);
+        reconcile(hour, 0);
+
+        desk.send(dividend(1).payableAt(100 * HOUR));
+
+        assertThat(causes()).containsExactly(DIVIDEND_IN_OPENING);
+        assertThat(desk.cash("A")).isEqualByComparingTo("100");
+    }
+
+    @Test
+    void oneWithNoPayDateThatWasPaidBeforeTheOpeningIsNotPaidAgain() {
+        assertCountsOnceIfItLaterProvesPayableAt(25, 100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A pay date that comes later moves no cash", withExceptions = AssertionError.class)
+    void oneWithNoPayDateIsPaidOnceItProvesUnpaid() {
+        assertCountsOnceIfItLaterProvesPayableAt(100, 0);
+    }
+
+    private void assertCountsOnceIfItLaterProvesPayableAt(long hour, long cash) {
+        open(30, cash, 100);
+        reconcile(50, cash);
+        Dividend undated = dividend(1);
+        desk.send(undated);
+        assertThat(causes()).containsExactly(DIVIDEND_IN_OPENING);
+
+        desk.send(undated.payableAt(hour * HOUR));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("100");
+    }
+
+    @Test
     void theFirstStatementMayTakeOutTheDividendOfSharesSoldBeforeTheOpening() {
         desk.send(dividend(1).payableAt(100 * HOUR));
         open(30, 100, 0);

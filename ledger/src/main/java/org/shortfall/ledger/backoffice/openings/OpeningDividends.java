@@ -108,7 +108,10 @@ public record OpeningDividends(Sections state, Effects effects) {
                         state.accounts.isDefined(account) && hasDismissedSince(account, instrument, exTimeNs))
                 .forEach(account -> doubtUncounted(account, instrument, dividend));
         // A statement puts the unpaid dividends into the cash, so one that came before this row has left it out.
-        BitSet stated = state.statedActions.accounts(account -> opened.get(account)
+        // One with no pay date may be in the opening's cash, and a later pay date would not take it back.
+        boolean hasPayDate = state.dividends.payTimeOf(instrument, dividend) != 0;
+        BitSet stated = state.statedActions.accounts(account -> hasPayDate
+                && opened.get(account)
                 && state.cutOffs.of(account).cashNs()
                         > state.history.of(account).openedNs());
         BitSet paying = new BitSet();
