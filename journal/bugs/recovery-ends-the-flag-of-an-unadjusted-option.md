@@ -7,3 +7,4 @@
 - **Test:** `TwinAccountsTest.aLostOptionThatOwesTermsKeepsARecoveryOpenUntilItIsAdjustedOrConfirmed`, which failed without the fix.
 - **Cost:** None for a fill.
 - **Not mended:** If no shard has kept the option, nothing tells it from one that was listed after the dividend. The operator must send its first row again.
+- **The refusal's advice:** A tester of the fixes (a model) showed that a lost confirmation now keeps a recovery open, and that the refusal asked only for the latest terms. It and the runbook now ask for the confirmation.

@@ -218,7 +218,7 @@ class TwinAccountsTest {
         shards.second.rig.apply(new Restoration(RECOVERED_S));
 
         sendAgain(shards, Stream.of(dividend, Rows.terms(put + 200)));
-        assertThat(objection(shards).orElseThrow()).contains("settlement of P.");
+        assertThat(objection(shards).orElseThrow()).contains("settlement of P.", "adjust or confirm");
 
         sendAgain(
                 shards,

@@ -35,7 +35,7 @@ public record FirmState(
                             .formatted(other.shard, firstOf(lost)));
         }
         return Optional.of(
-                "shards %d and %d still differ in %s. Send the latest of each again, with a new stated_at if it is superseded. If that can't mend an instrument, name it or its underlying in --except, which flags its holders"
+                "shards %d and %d still differ in %s. Send the latest of each again, with a new stated_at if it is superseded. If only one of them says unadjusted_option, adjust or confirm that option. If that can't mend an instrument, name it or its underlying in --except, which flags its holders"
                         .formatted(shard, other.shard, firstOf(differences)));
     }
 
