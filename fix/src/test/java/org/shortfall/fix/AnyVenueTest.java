@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.VenueRun.Conduct;
 
 /** A venue that loses, resends, renumbers and moves, against real sessions and ledgers. See {@link VenueRun}. */
@@ -106,6 +107,22 @@ class AnyVenueTest {
         try (VenueRun run = new VenueRun(seed, Conduct.WELL_BEHAVED, ModelSpreads::new)) {
             var _ = run.play();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard that missed a session's first connections takes one of them for a lost sequence",
+            withExceptions = AssertionError.class)
+    void norDoesOneThatStallsFromBeforeTheFirstLogonUntilTheFourth() {
+        shardsThatStallInTurnDuringTwoReconnectionsFlagNobody(7100544);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard that missed a session's first connections takes one of them for a lost sequence",
+            withExceptions = AssertionError.class)
+    void norOneThatStallsJustAfterTheFirstLogonWhileANodeDies() {
+        shardsThatStallInTurnDuringTwoReconnectionsFlagNobody(7100960);
     }
 
     @ParameterizedTest

@@ -141,6 +141,68 @@ class SoundReportsTest {
     }
 
     @Test
+    void aBustOfASpreadWhoseRatiosAreNotInLowestTermsAndWhoseQuantityWasNotKept() {
+        bustASpreadWhoseQuantityWasNotKept("623=2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With no ratios, only the summary's own quantity could bear out the bust's",
+            withExceptions = AssertionError.class)
+    void andOneThatGivesItsLegsOnlyQuantities() {
+        bustASpreadWhoseQuantityWasNotKept("1418=20");
+    }
+
+    /** Release 6 kept only the legs of ten spreads of two and two. Those are also the legs of twenty of one and one. */
+    private void bustASpreadWhoseQuantityWasNotKept(String sizes) {
+        start("summaries");
+        book(
+                "17=S|32=20" + SUMMARY,
+                correcting("S").replace("150=G", "150=H")
+                        + SUMMARY.replace("31=-1", "31=-2").replace("623=1", sizes));
+        assertQuiet();
+        assertThat(cluster.shardOf(ACCOUNT).figures(ACCOUNT)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A summary's NetMoney stands until a correction states another",
+            withExceptions = AssertionError.class)
+    void aSummaryWhoseCorrectionLeavesOutTheNetMoneyThatHadItsLegsCharges() {
+        start("both");
+        book("17=1|442=2|12=1", "17=2|442=2|12=1" + SECOND_LEG, "17=S|15=USD|118=8" + SUMMARY);
+        book(
+                correcting("S") + "|32=5" + SUMMARY,
+                correcting("1") + "|32=5|442=2|12=0.5",
+                correcting("2") + "|32=5|442=2|12=0.5" + SECOND_LEG);
+        assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Version 6 compares a summary's NetMoney only with its own charges",
+            withExceptions = AssertionError.class)
+    void aSummaryWhoseNetMoneyIncludesTheChargesOfItsLegsDuringTheUpgrade() {
+        start("both", Version.V6);
+        book("17=1|442=2|12=1", "17=2|442=2|12=1" + SECOND_LEG, "17=S|15=USD|118=8" + SUMMARY);
+        cluster.shards.forEach(LedgerShard::upgrade);
+        assertQuiet();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Version 6 did not keep a summary's legs", withExceptions = AssertionError.class)
+    void aChargedSummaryFromBeforeTheUpgradeThatIsCorrectedWithBothItsLegs() {
+        start("both", Version.V6);
+        book("17=S|12=2" + SUMMARY, "17=1|442=2", "17=2|442=2" + SECOND_LEG);
+        cluster.shards.forEach(LedgerShard::upgrade);
+        book(
+                correcting("S") + "|32=5|12=1" + SUMMARY,
+                correcting("1") + "|32=5|442=2",
+                correcting("2") + "|32=5|442=2" + SECOND_LEG);
+        assertQuiet();
+    }
+
+    @Test
     void aCorrectedSpreadThatIsSentAgainAfterTheUpgrade() {
         String[] reports = {
             "17=S" + SUMMARY,
