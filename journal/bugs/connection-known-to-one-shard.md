@@ -38,3 +38,5 @@ For the last row, merely not flagging was rejected: the older connection would t
 The second of those came from a temporary variant of the model, in which over a third of the steps harm the cluster, mostly by stalls. It was the only loss in 32,000 plays of unruly and reckless venues.
 That variant falsely flags a well-behaved venue in 12 of 3,000 seeds, against 13 before these rules, so they hardly help there. Mostly the connection that one shard missed had saved no report, and nothing can prove its sequence.
 Believing a GapFill over its numbers would end many of these flags, but would also hide a lost store, so they stay. One of the 12 is new: a shard that has just returned lists an abandoned Logon as open.
+
+Seeds 7100544 and 7100960 of the venue of spreads show such a flag with the usual model, and are expected failures in `AnyVenueTest`. In both, a shard stalls for six seconds from about the session's first Logon, and misses two connections.

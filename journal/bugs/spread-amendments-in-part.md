@@ -11,3 +11,12 @@
 - **Still open:** `DeclaredSpreadsTest` has an expected failure for each.
   - A summary's own price, symbol and side are not kept, so a bust that contradicts only those undoes the spread that it names.
   - Another order's amendment in that second can still answer for a leg's: a bust in that leg's instrument, or any correction. Most fills' orders are not kept.
+
+## A regression across the upgrade
+
+- **Found by:** A tester of the fixes (a model), who made trades under release 6 and amended them after a rolling upgrade.
+- **How it showed:** A sound bust was rejected, and flagged its account, if the spread's LastQty was not its legs' greatest common divisor, as with ratios of 2 and 2.
+- **Cause:** The new comparison needs the summary's quantity, which release 6 did not keep.
+- **Fix:** A bust whose legs are their stated ratios of its LastQty is judged by those legs alone.
+- **Test:** `SoundReportsTest.aBustOfASpreadWhoseRatiosAreNotInLowestTermsAndWhoseQuantityWasNotKept`, which failed before.
+- **Still open:** Such a bust with no ratios is rejected, as nothing tells it from a bust of a part. `SoundReportsTest` has an expected failure for it, and for three other false flags from that run.

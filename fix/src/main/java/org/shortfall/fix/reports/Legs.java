@@ -230,6 +230,13 @@ record Legs(Heading heading, Securities securities) {
                 "a leg of a partial fill needs " + Field.LEG_LAST_QTY + " or " + Field.LEG_RATIO_QTY);
     }
 
+    /** Follows {@link #read}. Whether each leg's quantity is its stated ratio of the summary's. */
+    boolean followTheirRatios() {
+        return stated().stream()
+                .allMatch(leg -> Boolean.TRUE.equals(Heading.ifReadable(
+                        () -> leg.states(Field.LEG_RATIO_QTY) && statedSize(leg).compareTo(sizeByRatio(leg)) == 0)));
+    }
+
     private boolean contradictsItsRatio(Tags leg) {
         return heading.form() != Heading.Form.TRADE_CAPTURE
                 && !leg.states(Field.LEG_LAST_QTY)

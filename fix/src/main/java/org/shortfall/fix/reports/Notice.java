@@ -91,7 +91,7 @@ sealed interface Notice {
     /**
      * The same for all the legs of a summary.
      *
-     * @param lots the summary's own quantity, or zero if it states none
+     * @param lots the summary's own quantity, or zero if it states none, or if a bust's legs follow from it
      * @param named what a bust's legs state, even if they can't be read as fills
      * @param legsApart as for a {@link Spread}
      */

@@ -295,11 +295,13 @@ final class ReportReader {
             BigDecimal lots = lotsOf(report);
             boolean givesNoLegs = isBust && (lots.signum() == 0 || !report.states(Field.LEG_LAST_PX));
             List<Execution> stated = givesNoLegs ? null : legsComeApart ? Heading.ifReadable(legs::read) : legs.read();
+            // Such legs show the bust's quantity themselves, which matters where the summary's was not kept.
+            boolean legsShowLots = isBust && stated != null && !stated.isEmpty() && legs.followTheirRatios();
             return new Notice.SpreadAmended(
                     target(heading, Side.BUY),
                     isBust,
                     requireNonNullElse(stated, List.of()),
-                    lots,
+                    legsShowLots ? BigDecimal.ZERO : lots,
                     isBust ? legs.asBusted() : List.of(),
                     legsComeApart && !isBust ? legs.dueInOwnAccount() : List.of());
         }
