@@ -98,7 +98,7 @@ final class Coverage {
     }
 
     private boolean hasCaughtUp(int site, int feed, List<Watermark> own, long nowNs) {
-        long neededNs = Math.max(claimed.timeNs(feed, nowNs), desk.reached.timeNs(feed, nowNs));
+        long neededNs = Math.max(claimed.furthestNs(feed, nowNs), desk.reached.furthestNs(feed, nowNs));
         return neededNs == 0
                 || watermarksOf(site, own).stream().anyMatch(each -> each.feed() == feed && each.timeNs() >= neededNs);
     }

@@ -10,6 +10,11 @@ import org.shortfall.protocol.Watermark;
 /** The best watermark of each feed among those offered. */
 final class Watermarks {
     private final @Nullable Watermark[] byFeed = new Watermark[Limits.MAX_FEEDS];
+    private final long[] furthestNs = new long[Limits.MAX_FEEDS];
+
+    /** Whose each of those times is, since the bit of a feed with no instruments may pass to another. */
+    private final @Nullable String[] names = new String[Limits.MAX_FEEDS];
+
     private final FeedAssignments assignments;
     private final Timekeeper time;
 
@@ -28,7 +33,10 @@ final class Watermarks {
     boolean offer(Watermark watermark, long nowNs) {
         boolean improves = isImprovedBy(watermark, nowNs);
         if (improves) {
-            byFeed[watermark.feed()] = watermark;
+            int feed = watermark.feed();
+            byFeed[feed] = watermark;
+            furthestNs[feed] = Math.max(furthestNs(feed, nowNs), watermark.timeNs());
+            names[feed] = assignments.name(feed);
         }
         return improves;
     }
@@ -47,6 +55,13 @@ final class Watermarks {
     long timeNs(int feed, long nowNs) {
         Watermark watermark = byFeed[feed];
         return watermark == null || watermark.timeNs() > time.bounds().clearlyFutureNs(nowNs) ? 0 : watermark.timeNs();
+    }
+
+    /** The same, except that it does not go back when the feed's instruments change and an earlier watermark comes first. */
+    long furthestNs(int feed, long nowNs) {
+        boolean stands = assignments.name(feed).equals(names[feed])
+                && furthestNs[feed] <= time.bounds().clearlyFutureNs(nowNs);
+        return stands ? furthestNs[feed] : 0;
     }
 
     List<Watermark> all() {
@@ -69,6 +84,7 @@ final class Watermarks {
 
     void clear() {
         Arrays.fill(byFeed, null);
+        Arrays.fill(furthestNs, 0);
     }
 
     private boolean isUsable(Watermark watermark, long nowNs) {

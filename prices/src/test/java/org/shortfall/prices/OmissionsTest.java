@@ -332,13 +332,10 @@ class OmissionsTest {
         assertStaleThroughout(OLD);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "once a feed's instruments change, a dead copy's watermark replaces a later one, so it may name them",
-            withExceptions = AssertionError.class)
-    void norDoesItWhenItsFeedGainsAnInstrumentWhileThePeersAreBehind() {
-        theLeadersDeadCopyDoesNotNameItAgain(150, true);
+    @ParameterizedTest
+    @ValueSource(longs = {150, 600})
+    void norDoesItWhenItsFeedGainsAnInstrumentWhileThePeersAreBehind(long peersLagMs) {
+        theLeadersDeadCopyDoesNotNameItAgain(peersLagMs, true);
     }
 
     private void delayPeers(long lagMs) {
