@@ -22,6 +22,9 @@ import org.shortfall.protocol.Restoration;
 
 /** The second shard has lost changes of symbol, and is given them again while its recovery is open. */
 class RecoveredNamesTest {
+    private static final String CALL_AT_100 = "X700619C00100000";
+    private static final String CALL_AT_50 = "X700619C00050000";
+
     private final ShardPair shards = new ShardPair();
     private final Desk first = shards.first;
     private final Desk second = shards.second;
@@ -128,6 +131,56 @@ class RecoveredNamesTest {
         send(Rows.terms("N kind=stock price=100 stated_at=10"));
         assertThat(TwinAccountsTest.objection(shards)).isEmpty();
         assertAlike("Y");
+    }
+
+    @Test
+    void aPriceOfANewOptionThatHasSplitKeepsItOpenUntilTheLatestRow() {
+        loseAnOptionAndItsSplit();
+        assertThat(TwinAccountsTest.objection(shards).orElseThrow())
+                .contains("inputs that wait for " + CALL_AT_50, "the latest instruments");
+
+        send(call(CALL_AT_50, 50, 65));
+        assertThat(TwinAccountsTest.objection(shards)).isEmpty();
+        assertThat(second.rig.margin("A").incomplete()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An option's resent definition is superseded by its stock's split, and so is not carried",
+            withExceptions = AssertionError.class)
+    void itsTradesFromBeforeTheSplitComeBack() {
+        loseAnOptionAndItsSplit();
+        send(call(CALL_AT_50, 50, 65));
+
+        assertAlike(CALL_AT_50);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A stock's resent definition is superseded once another has taken its ticker",
+            withExceptions = AssertionError.class)
+    void aNewListingWhoseTickerWasReusedComesBack() {
+        loseAndSendAgain(rename("N", "Y", 30), Rows.terms("M kind=stock price=20 stated_at=35"), rename("M", "N", 40));
+        send(Rows.terms("Y kind=stock price=100 stated_at=65"));
+
+        assertAlike("Y");
+    }
+
+    private void loseAnOptionAndItsSplit() {
+        Input listing = call(CALL_AT_100, 100, 10);
+        List<Input> later = List.of(split(60).of("X"), new Tick(CALL_AT_50, price("6"), 55 * SECOND));
+        shards.decide(10, listing);
+        first.fill("A", CALL_AT_100, 10, "10", 20);
+        lose(later);
+
+        send(listing);
+        second.fill("A", CALL_AT_100, 10, "10", 20);
+        later.forEach(this::send);
+    }
+
+    private static Input call(String symbol, int strike, long statedS) {
+        return Rows.terms("%s kind=call underlying=X strike=%d price=10 expiry=2070-06-19 stated_at=%d"
+                .formatted(symbol, strike, statedS));
     }
 
     private void renameSplitAndRecover(long sentS) {

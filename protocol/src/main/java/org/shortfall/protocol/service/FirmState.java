@@ -31,7 +31,7 @@ public record FirmState(
                 other.awaited.stream().filter(name -> differIn(name, other)).toList();
         if (!lost.isEmpty()) {
             return Optional.of(
-                    "shard %d has inputs that wait for %s. Send again the row of instruments that first defined each, or the change of symbol that gave it. If that can't mend an instrument, name both that symbol and its present one, or its underlying, in --except, which flags its holders"
+                    "shard %d has inputs that wait for %s. Send again the row of instruments that first defined each, or the change of symbol that gave it, and then the latest instruments. If that can't mend an instrument, name both that symbol and its present one, or its underlying, in --except, which flags its holders"
                             .formatted(other.shard, firstOf(lost)));
         }
         return Optional.of(
