@@ -158,9 +158,10 @@ final class FeedIntake {
     }
 
     /**
+     * Passes on the ticks that were held under the name, and returns them.
+     *
      * @param moved the name used to mean another instrument, which received its ticks, so the feeds are incomplete
      *     until they send an image
-     * @return the ticks that were held under the name, and have now been passed on
      */
     List<Held> named(int spelling, String name, int id, boolean moved) {
         List<Held> released = new ArrayList<>(0);
