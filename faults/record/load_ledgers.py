@@ -437,7 +437,9 @@ def probe(site: str, seconds: float) -> None:
     tokens = {x["shard"]: x["token"] for x in old}
 
     def one(node: str, account: str, mode: str) -> None:
-        token = tokens[shard_of(account, args.shards)]
+        token = tokens.get(shard_of(account, args.shards))
+        if mode == "token" and not token:
+            return  # A starved site may have answered no read of that shard yet.
         t = now()
         status, a = c.call(
             node,
