@@ -160,7 +160,8 @@ class Lossy:
         job = self.R.spawn(lambda: box.append(until(call, 200, path)))
         while job.is_alive():
             self.pump()
-        assert box[0][0] == 200, box
+        # A dismissal that was held up ends no newer gap. The caller reads the flags again, and dismisses what is left.
+        assert box[0][0] == 200 or "the gap opened after this dismissal" in str(box[0][1]), box
         return box[0][1]
 
     def play(self) -> None:
