@@ -168,11 +168,11 @@ A fifth tester (a model) had five cores of a machine whose load average was 50 t
 
 No run lost or doubled a saved input, gave two values for a tag, or took a token's holder back.
 
-20. A node with a lost disk was not ready in 90 s, with the cores 2% idle, so the run ended before its final exports. Its warm-up began again at every stall, which a script showed twice and which has since been fixed. No other check failed, but only 52 of 5,409 answers had their ages checked.
-21. The old release's: while a node of version 6 leads, answers pass as fresh that lack a tick, at upgraded nodes too. In 930013 that was 58 of 7,629 fresh answers, and in 930007 it was 103, of which the worst was 3.6 s behind.
+20. A node with a lost disk was not ready in 90 s, with the cores 2% idle, so the run ended before its final exports. That fits [a warm-up that began again at every stall](bugs/stalls-keep-a-node-from-being-ready.md), which has since been fixed. No other check failed, but only 52 of 5,409 answers had their ages checked.
+21. The old release's, and [open](bugs/upgraded-node-believes-an-old-leader.md). While a node of version 6 leads, answers pass as fresh that lack a tick, at upgraded nodes too. In 930013 that was 58 of 7,629 fresh answers, and in 930007 it was 103, of which the worst was 3.6 s behind.
     None of 17,448 did under a new leader. In 930003, 15 fresh answers lacked a tick or a correction, and two on a dropped symbol were fresh, all at nodes of version 6.
-22. The product's. One of 19,165 fresh answers had the old symbol's last price, just after a late change of symbol. A script showed it in 23 of 24 reads with no fault.
-23. Not traced. One export had two instruments at old prices, which lacked ticks from over a second later. Both answers were stale, but stated an age of 317 ms. Run 930019 was aimed at it, and did not repeat it.
+22. The product's, and [fixed](bugs/late-rename-passes-an-old-price.md). One of 19,165 fresh answers had the old symbol's last price, just after a late change of symbol. A script showed it in 23 of 24 reads with no fault.
+23. The product's, by [a cause that a test has since shown](bugs/lagging-peer-covers-a-new-mention.md). One export had two instruments at old prices, which lacked ticks from over a second later. Both answers were stale, but stated an age of 317 ms. Run 930019 was aimed at it, and did not repeat it.
 
 ### Checks that were tightened
 
@@ -191,6 +191,29 @@ That tester also judged the recorder against the promises, and a reviewer (a mod
 - `span_overdue` is allowed in an upgrade, but never required.
 - Between a recovery's loss and its dismissal, any doubt is allowed in every shard.
 - An upgrade has no other fault, and a reshard gives every host the file at once.
+
+## Rehearsals of the final record
+
+The reviewer had six cores, which were 2% to 17% idle. Runs 939001 to 939006 are of `6d72bc40`, and the rest of `703b24a1`. Every upgrade is from `2925636e`.
+
+| Seed | Load, shards and voters | Faults | Reads | Verdict |
+|---|---|---|---|---|
+| 939001 | `feeds`, 2, 3 | Kills, pauses and a cut; a recovery of shard 1, which lost 52 inputs | 15,381 | **Failed** (24) |
+| 939002 | `feeds`, 2, 3 | Pauses and cuts; a recovery of shard 2, which lost 47 inputs | 14,602 | **Failed** (24) |
+| 939003 | `ledgers`, 1, 3 | An upgrade | 8,261 | Held |
+| 939004 | `ledgers`, 1, 9, with TLS | 9: cuts, power cuts, muted feeds, four voters killed, a node lost with a site dark | 7,246 | Held |
+| 939005 | `flood`, 1 to 2, 3, with TLS | Kills, cuts, lost disks and power cuts; a reshard with overlapping faults | 94 | Held |
+| 939006 | `ledgers`, 2, 3 | A cut; a site killed; a lost disk with a site dark | 8,486 | No verdict (25) |
+| 939007 | `ledgers`, 2, 3 | A lost disk with a site dark; pauses; a power cut of two sites | 8,788 | Held |
+| 939008 | `margins`, 1 to 2, 3 | A pause, a kill and a lost disk; a reshard with overlapping faults | 11,214 | No verdict (26) |
+| 939009 | `feeds`, 1, 3 | An upgrade | 17,495 | Held |
+| 939010 | `margins`, 1, 3, with TLS | 7: a stepped clock, cuts, a power cut, a failed write, a kill with a site dark, damage to a running node's journal | 19,169 | Held |
+| 939011 | `margins`, 1, 3 | An upgrade | 20,006 | Held |
+| 939012 | `margins`, 1 to 2, 3 | As in 939008, with a second lost disk | 13,415 | Held |
+
+24. The checker's [first try](#checks-that-were-tightened) at doubts after a dismissal, for 237 and 42 answers. All were of stocks with a resent action. Both records pass the check as it now is.
+25. The recorder's. It probed a cut-off site that had given it no token yet. It now leaves out that one kind of read until it has a token. No check failed.
+26. The recorder's. A venue's operator stopped when a dismissal was refused because [its gap had opened since](../docs/doubts.md). It now reads the flags again, and dismisses what is left. No check failed.
 
 ## Bugs of the first runs
 
