@@ -12,3 +12,4 @@
   nor an action explains by version 6's last input. So an old contract that was loaded with such a deliverable is flagged early if its stock has another such action within 14 days of the upgrade.
   The tests are `EarlyTermsAcrossTheUpgradeTest` and `ValuesInTimeTest.soDoesOneThatCameBeforeTheUpgrade`.
 - **Still open:** An early change of any other term, such as the multiplier, left no trace in every shard. `aMultiplierFlagsAheadOfAnUnevenSplit` is expected to fail.
+  So are `anOldDeliverableDoesNotFlagAheadOfASplitSoonAfterTheUpgrade` and `norAheadOfASpecialDividendSoonAfterIt`, which show the false flag of an old contract.

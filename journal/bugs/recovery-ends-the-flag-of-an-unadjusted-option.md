@@ -6,5 +6,5 @@
 - **Fix:** They do, so the recovery stays open until the option is adjusted, confirmed or excepted.
 - **Test:** `TwinAccountsTest.aLostOptionThatOwesTermsKeepsARecoveryOpenUntilItIsAdjustedOrConfirmed`, which failed without the fix.
 - **Cost:** None for a fill.
-- **Not mended:** If no shard has kept the option, nothing tells it from one that was listed after the dividend. The operator must send its first row again.
+- **Not mended:** If no shard has kept the option, nothing tells it from one that was listed after the dividend. The operator must send its first row again. `OptionLostByEveryShardTest.aLaterRowKeepsTheRecoveryOpenOrTheSellerFlagged` is expected to fail.
 - **The refusal's advice:** A tester of the fixes (a model) showed that a lost confirmation now keeps a recovery open, and that the refusal asked only for the latest terms. It and the runbook now ask for the confirmation.

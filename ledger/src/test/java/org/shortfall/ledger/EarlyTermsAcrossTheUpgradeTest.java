@@ -9,6 +9,7 @@ import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
@@ -82,6 +83,45 @@ class EarlyTermsAcrossTheUpgradeTest {
         desk.fill("A", "D", -1, "5", 100);
 
         assertThat(isFlagged()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Version 6 did not record since when an option has had its deliverable",
+            withExceptions = AssertionError.class)
+    void anOldDeliverableDoesNotFlagAheadOfASplitSoonAfterTheUpgrade() {
+        holdAnOddContractAndUpgradeOnDay(30);
+        save(split(3, 2, 32 * DAY_S));
+
+        assertThat(desk.causesAfterRestart("A")).doesNotContain(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Version 6 did not record since when an option has had its deliverable",
+            withExceptions = AssertionError.class)
+    void norAheadOfASpecialDividendSoonAfterIt() {
+        holdAnOddContractAndUpgradeOnDay(30);
+        save(dividend(1, "10", 32 * DAY_S, "special"));
+
+        assertThat(desk.causesAfterRestart("A")).doesNotContain(UNADJUSTED_OPTION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAheadOfEitherLongAfterIt(boolean isSplit) {
+        holdAnOddContractAndUpgradeOnDay(10);
+        desk.clock(30 * DAY_S);
+        save(isSplit ? split(3, 2, 32 * DAY_S) : dividend(1, "10", 32 * DAY_S, "special"));
+
+        assertThat(desk.causesAfterRestart("A")).doesNotContain(UNADJUSTED_OPTION);
+    }
+
+    private void holdAnOddContractAndUpgradeOnDay(int day) {
+        save(terms("D kind=call underlying=X strike=120 deliverable=10 price=5 expiry=1970-06-19"));
+        save(new OpeningPosition("A", "", "D", -1));
+        desk.clock(day * DAY_S);
+        upgrade();
     }
 
     private void change(String cells) {
