@@ -92,12 +92,13 @@ class DarkDropCopyIT {
         venue.close();
         Thread.sleep(FLAGGED_WITHIN);
         expect("close", sites);
-        // A stall makes the feed late for a moment, and that is listed too.
+        // A stall makes the feed late or a shard out of touch for a moment, and the list says that too.
         assertThat(Shell.await(
                         "a fresh list",
                         () -> cluster.output("doubts"),
                         list -> list.contains("incomplete")
-                                || !list.toLowerCase(Locale.ROOT).contains("stale")))
+                                || !(list.contains("PARTIAL")
+                                        || list.toLowerCase(Locale.ROOT).contains("stale"))))
                 .contains("No doubt is open");
         assertThat(cluster.recomputed(dark.name))
                 .containsExactlyInAnyOrderElementsOf(

@@ -330,7 +330,7 @@ class DayIT {
             for (Row row : figures.at(moment)) {
                 JsonNode answer = site.freshAnswer(row.account());
                 assertThat(csv(answer)).as(moment + " at " + site.name).isEqualTo(row.csv());
-                assertThat(doubts(answer)).as(moment + " of " + row.account()).isEqualTo(row.reason());
+                assertThat(doubts(answer)).as("%s: %s", moment, answer).isEqualTo(row.reason());
                 first.putIfAbsent(row.account(), answer);
             }
             Shell.await(
