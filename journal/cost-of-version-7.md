@@ -25,7 +25,18 @@ One run of the new code fell behind while its host kept the cores waiting far lo
 | 2925636e | 398,369 | 2,998 | 87 | 627 | 233 | 0.078% | 45 |
 | 410b0acc | 399,716 | 2,704 | 72 | 164 | 171 | 0 | 30 |
 
-We have not timed two costs that no case meets: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, and the test for early exercise where an underlying states rates.
+We repeated it with 5ce05061, which has all the fixes. No run had a wrong answer, and the median CPU for a fill was 2,764 ns against 2,746.
+
+| Commit | Fills a second | CPU for a fill, ns | CPU for an epoch, ms | Fill p99, ms | Tick p99, ms | Stale | Cores waited, s |
+|---|---|---|---|---|---|---|---|
+| 2925636e | 420,168 | 3,004 | 83 | 1,507 | 233 | 3.127% | 83 |
+| 5ce05061 | 399,409 | 2,748 | 69 | 61 | 108 | 0 | 8 |
+| 2925636e | 399,476 | 2,746 | 71 | 114 | 126 | 0 | 50 |
+| 5ce05061 | 399,399 | 2,764 | 72 | 119 | 130 | 0 | 5 |
+| 2925636e | 399,254 | 2,682 | 75 | 229 | 202 | 0.051% | 92 |
+| 5ce05061 | 399,263 | 2,788 | 77 | 160 | 163 | 0.061% | 72 |
+
+We have not timed three costs that no case meets: the notes for each fill of a FIX source with `spreads` of `summaries` or `both`, the note for a FIX fill with a charge in percent, and the test for early exercise where an underlying states rates.
 
 ## Numbered fills and the crash
 
