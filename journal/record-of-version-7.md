@@ -1,5 +1,7 @@
 # Recorded histories of version 7
 
+[The final record](#the-final-record) is the latest. The runs before it follow in order.
+
 A tester (a model) ran commit `b775914d` as real processes under faults, on five cores of a busy machine. Every run is here, in order, and no seed was run twice.
 R1 is a copy of [the recorder](../faults/record/README.md), with power cuts that drop unsynced writes. R2 uses the Python client, SPAN files, scoped tokens and venues that lose fills.
 R3 has faulty feeds, corporate actions and odd inputs. The flood outruns the leader's log, and checks totals, repeats and conflicts. The recorder now has R1 to R3 as its loads `ledgers`, `margins` and `feeds`. The flood was lost, and the load `flood` was written in its place.
@@ -214,6 +216,41 @@ The reviewer had six cores, which were 2% to 17% idle. Runs 939001 to 939006 are
 24. The checker's [first try](#checks-that-were-tightened) at doubts after a dismissal, for 237 and 42 answers. All were of stocks with a resent action. Both records pass the check as it now is.
 25. The recorder's. It probed a cut-off site that had given it no token yet. It now leaves out that one kind of read until it has a token. No check failed.
 26. The recorder's. A venue's operator stopped when a dismissal was refused because [its gap had opened since](../docs/doubts.md). It now reads the flags again, and dismisses what is left. No check failed.
+
+## The final record
+
+The reviewer ran commit `5ce05061`, four clusters at a time on seven cores each, which were 14% to 41% idle. The seeds and options were fixed beforehand, and each ran once.
+**All twelve held**, and every check of ages had its 500 answers. Each run also ended with a power cut of every voter. Every upgrade is from `2925636e`, with one node back and forth.
+
+| Seed | Load, shards and voters | Faults | Reads | Ages checked |
+|---|---|---|---|---|
+| 940001 | `ledgers`, 1, 3 | An upgrade | 9,418 | 1,849 |
+| 940002 | `feeds`, 2, 3 | A pause, a kill and a cut; a recovery of shard 1, which lost 52 inputs that were sent again | 10,975 | 5,309 |
+| 940003 | `margins`, 1 to 2, 3 | A kill, a pause and two lost disks; a reshard with overlapping faults | 13,089 | 2,186 |
+| 940004 | `flood` of 332,027 new rows, 1, 9 | 10: lone nodes, four voters killed, a site's disks lost or old, losses with a site dark, a power cut at a chosen call | 141 | None |
+| 940005 | `feeds`, 1, 3 | 23: kills, pauses, power cuts of two sites, and cut, one-way, flapping and lossy links | 25,138 | 20,097 |
+| 940006 | `ledgers`, 1, 3 | 7: full, old and lost disks, a rotten snapshot, a damaged file, and power cuts after a kill and after a failed write or sync | 11,109 | 2,048 |
+| 940007 | `margins`, 1, 3 | An upgrade | 21,281 | 3,497 |
+| 940008 | `ledgers`, 1, 9, with TLS | 6: muted feeds, cuts, a power cut of two sites, four voters killed, a node lost with a site dark | 6,538 | 1,385 |
+| 940009 | `margins`, 1, 3, with TLS | 9: stepped clocks, a failed write or sync, a cut, kills with a site dark, damage to a running node's journal, power cuts | 29,614 | 4,723 |
+| 940010 | `feeds`, 1, 3 | An upgrade | 21,388 | 17,636 |
+| 940011 | `ledgers`, 2, 3 | 5: pauses, a power cut of two sites, a cut, a lost disk with a site dark, a site killed | 10,801 | 1,928 |
+| 940012 | `flood` of 184,013 new rows, 1 to 2, 3, with TLS | 9 kills, cuts, lost disks and power cuts; a reshard with overlapping faults | 100 | None |
+
+These runs are short, and a run that holds closes no known issue. In particular, 940010 did not meet the open bug of cause 21.
+
+| Promise | What these runs check | What they do not |
+|---|---|---|
+| Saved | Outcomes, repeats, conflicts and exact final figures, before and after a power cut | Comparing a repeat after 500 million fills. Restored images of two machines, and replaced machines |
+| Exact | Independent models of the figures, one value for a tag at every site, and `recompute` | Option strategies, futures classes, currencies and bonds, which are checked only by agreement |
+| Ordered | Tokens, reads with none, and the Java and Python clients and their streams | Those clients in a recovery |
+| Fresh | The 250 ms, ages as upper bounds, faulty feeds, dropped symbols, and prices by hand | Copies of a feed that differ in their symbols, and an instrument that changes its feed |
+| Minority | A cut-off site's inputs and reads, under `ledgers` | That only `admin.token` reads there after 20 s |
+| Honest | Exact reasons for the modelled accounts, FIX gaps, and the mark of a recovery | FIX spreads, charges and the edges of declared hours. Mergers and reused tickers. Needless doubts during a recovery |
+| Stream | The same events at every site, and resuming | The heartbeat's 50 ms |
+| Heals | Ready within 60 s of each fault, pairing, and returning with an old, damaged or empty disk | A site that is away for 90 s under the peak's load, a recovery from a backup, and faults during an upgrade |
+
+They do not check the peak's rates, an account of 300,000 positions, or more than two shards. [The recorder's page](../faults/record/README.md#what-no-check-here-covers) and [the list above](#what-the-recorder-still-lacks) have the rest.
 
 ## Bugs of the first runs
 
