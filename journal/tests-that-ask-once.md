@@ -51,6 +51,7 @@ A reviewer (a model) that wrote none of these changes read them against the prom
 | `WitnessesIT`, `OutagesIT` and `DropCopyIT` | As strict. A 503 that names a FIX session fails at once |
 | Longer limits for a start and a first call | No promise states those times |
 | `DarkDropCopyIT` | As strict about `incomplete`. It no longer notices a needless `stale` mark that passes within a minute. That can't be told from a stall, so it stays |
+| `DarkDropCopyIT` later passed over a `PARTIAL` list too | As strict. Such a list says that it is not whole. An incomplete doubt in one still fails at once, and a whole list must still be empty |
 
 ## A full run on an overloaded machine
 
@@ -59,4 +60,3 @@ With these changes, the whole suite ran beside other clusters and builds, at a l
 - `DarkDropCopyIT` waited for a list of doubts with nothing stale, and got one that was marked partial, as a shard was out of touch for a moment. It now waits for a whole list too.
 - `DayIT` saw `rejected_report` on one account just after its four FIX sessions had first logged on. That was not traced, as the failure did not show the gap's name, which it now does.
   It fits the known false flag of a shard that stalls at a first Logon. The test is as strict as it was, so such a stall can still fail it.
-| `DarkDropCopyIT` later passed over a `PARTIAL` list too | As strict. Such a list says that it is not whole. An incomplete doubt in one still fails at once, and a whole list must still be empty |
