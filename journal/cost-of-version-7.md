@@ -64,3 +64,15 @@ We ran `bench --scale 1 --seconds 30 --via fix` with 2925636e and d485ab10 in tu
 | d485ab10 | 374,604 | 3,106 | 78 | 10.4 | 58 |
 | 2925636e | 396,161 | 3,045 | 80 | 7.8 | 25 |
 | d485ab10 | 398,614 | 2,923 | 76 | 4.9 | 9 |
+
+We repeated it with c5f3ee64, which has all the fixes. No run had a wrong answer, and the host disturbed all six. The median CPU for a fill was 7% higher, and the rate 7% lower.
+That may be a cost of the last fixes to charges, spreads and copies, but the cores also waited longer in those runs, and we have not separated the two.
+
+| Commit | Fills a second | CPU for a fill, ns | CPU for an epoch, ms | Fill p99, s | Cores waited, s |
+|---|---|---|---|---|---|
+| 2925636e | 338,321 | 3,034 | 74 | 22.3 | 140 |
+| c5f3ee64 | 326,516 | 3,124 | 76 | 25.3 | 295 |
+| 2925636e | 350,211 | 2,884 | 73 | 0.4 | 225 |
+| c5f3ee64 | 335,672 | 3,138 | 75 | 21.1 | 159 |
+| 2925636e | 383,910 | 2,945 | 73 | 15.8 | 107 |
+| c5f3ee64 | 323,827 | 3,163 | 75 | 21.8 | 184 |
