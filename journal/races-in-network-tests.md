@@ -43,3 +43,9 @@ A reviewer (a model) that wrote none of these changes read them against the prom
 | `ShardsTest`, `EnvelopeTest`, `RawVenue` and the fixtures' waits | As strict. Every answer that `ShardsTest` gets must still be stale or flagged |
 | `BenchTest` | Its checks are unchanged. On a very slow machine the outage may begin after the last fill, and the test then shows less |
 | `faults/run` | As strict. A script that passed never failed the build |
+
+## A race that a full run found
+
+`GapTest.aMessageThatIsTooLongAtEachResendIsGivenUpAndTold` counted no loss once, although the node's log had it. The likely cause is that its wait for the third connection to drop was met by the second one's state,
+since a Logon can be answered before the session's health shows it. The test now waits until each connection shows, and still requires exactly one loss.
+A reviewer (a model) confirmed the cause by reading. Only the first connection can now meet, by chance, a message that is too long before its Logon has been taken up.

@@ -209,6 +209,9 @@ class GapTest {
         String huge = RawVenue.frame(session("HUGE"), 2, "8", "58=" + "x".repeat(300_000) + "|");
         for (int logon : new int[] {1, 3, 4}) {
             try (RawVenue venue = new RawVenue(cluster, session("HUGE"), logon, "")) {
+                // The Logon's answer can come while the state is still that of the connection before.
+                FixCluster.await(() -> cluster.gateway.health().stream()
+                        .noneMatch(one -> one.source().equals("HUGE") && one.state() == State.DROPPED));
                 var _ = catchIOException(() -> venue.write(huge));
                 cluster.awaitState("HUGE", State.DROPPED);
             }
