@@ -16,10 +16,11 @@ public enum Version {
     V4(4),
     V5(5),
     V6(6),
-    V7(7);
+    V7(7),
+    V8(8);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V7;
+    public static final Version CURRENT = V8;
 
     /** That of the oldest release from which a running cluster can be upgraded node by node. Any older peer is turned away. */
     public static final Version OLDEST_PEER = V5;
