@@ -209,7 +209,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         INEXACT_PAST(
                 Flag.INCOMPLETE,
                 false,
-                "a merger, a change of terms or an amendment since the cut-off can't be undone exactly: export a later cut-off");
+                "a merger, a change of terms or an amendment since the cut-off can't be undone exactly: export a later cut-off"),
+        UNVERIFIED(Flag.INCOMPLETE, true, "the account's stored state may be wrong, and has not been checked since");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

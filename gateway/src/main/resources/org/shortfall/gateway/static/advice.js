@@ -14,6 +14,7 @@ const ENDINGS = {
   rejected_report: "Have its source send the report again, or book it (shortfall load executions).",
   conflict: "Ask its source which copy is right. If it is the second, correct the first.",
   half_loaded: "Finish the account's load or statement. A new account's last file needs --complete.",
+  unverified: "Reconcile the account with a statement that has its cash, or load its terms again, as the message says.",
   undated_opening: "Reconcile the account with a statement (shortfall reconcile).",
   unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry or expires_at.",
   awaited_delivery:

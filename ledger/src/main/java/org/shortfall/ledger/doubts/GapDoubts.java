@@ -18,12 +18,30 @@ import org.shortfall.protocol.ByteReader;
 
 /**
  * One doubt for each gap in a source's reports, with the set of accounts that it flags. A gap opens just as a site goes
- * dark, when the shard has no time to file a doubt for each of a venue's accounts.
+ * dark, when the shard has no time to file a doubt for each of a venue's accounts. A gap in what the shard itself has stored is
+ * kept here too. It has no source, and each account leaves it when its {@link Evidence} arrives.
  */
 public final class GapDoubts implements Section {
-    /** An operator has cleared the {@code dismissed} accounts, so a later trade does not flag them again. */
+    /**
+     * @param dismissed the accounts that an operator has cleared, which a later trade does not flag again
+     * @param evidence null for a gap in a source's reports
+     */
     public record Open(
-            String source, StoredReason stored, Reason reason, long position, BitSet accounts, BitSet dismissed) {}
+            String source,
+            StoredReason stored,
+            Reason reason,
+            long position,
+            BitSet accounts,
+            BitSet dismissed,
+            @Nullable Evidence evidence) {
+        public boolean isOfSource() {
+            return evidence == null;
+        }
+
+        private boolean isMetBy(Evidence.Kind kind, long timeNs) {
+            return evidence != null && evidence.isMetBy(kind, timeNs);
+        }
+    }
 
     private final Map<StoredReason, Open> open = new TreeMap<>();
 
@@ -66,7 +84,30 @@ public final class GapDoubts implements Section {
     }
 
     public void raise(String source, StoredReason reason, long position, BitSet accounts) {
-        file(new Open(source, reason, reason.worded(), position, accounts, new BitSet()));
+        file(new Open(source, reason, reason.worded(), position, accounts, new BitSet(), null));
+    }
+
+    /** If the reason is open already, its accounts stay flagged, and all need the later of the two times. */
+    public void raiseUntil(Evidence evidence, StoredReason reason, long position, BitSet accounts) {
+        if (accounts.isEmpty()) {
+            return;
+        }
+        Evidence needed = evidence;
+        Open known = open.get(reason);
+        if (known != null && known.evidence != null) {
+            accounts.or(known.accounts);
+            needed = known.evidence.fromNs() > evidence.fromNs() ? known.evidence : evidence;
+        }
+        file(new Open("", reason, reason.worded(), position, accounts, new BitSet(), needed));
+    }
+
+    public boolean awaits(int account, Evidence.Kind kind, long timeNs) {
+        return open.values().stream().anyMatch(gap -> gap.accounts.get(account) && gap.isMetBy(kind, timeNs));
+    }
+
+    /** Takes the account out of each gap that this evidence closes. */
+    public void verify(int account, Evidence.Kind kind, long timeNs) {
+        dismiss(account, gap -> gap.isMetBy(kind, timeNs));
     }
 
     private void file(Open gap) {
@@ -84,7 +125,10 @@ public final class GapDoubts implements Section {
             return;
         }
         for (Open gap : open.values()) {
-            if (sources.test(gap.source) && !gap.accounts.get(account) && !gap.dismissed.get(account)) {
+            if (gap.isOfSource()
+                    && sources.test(gap.source)
+                    && !gap.accounts.get(account)
+                    && !gap.dismissed.get(account)) {
                 gap.accounts.set(account);
                 hasChanged = true;
             }
@@ -101,7 +145,10 @@ public final class GapDoubts implements Section {
                 any = true;
             }
         }
-        hasChanged |= any;
+        if (any) {
+            open.values().removeIf(gap -> !gap.isOfSource() && gap.accounts.isEmpty());
+            hasChanged = true;
+        }
         return any;
     }
 
@@ -132,13 +179,18 @@ public final class GapDoubts implements Section {
                 open.values().stream()
                         .map(gap -> new Frozen(gap, (BitSet) gap.accounts.clone(), (BitSet) gap.dismissed.clone()))
                         .toList(),
-                (each, out) -> each.gap
-                        .stored
-                        .writeTo(out)
-                        .string(each.gap.source)
-                        .varint(each.gap.position)
-                        .bytes(each.accounts.toByteArray())
-                        .bytes(each.dismissed.toByteArray()));
+                (each, out) -> {
+                    each.gap
+                            .stored
+                            .writeTo(out)
+                            .string(each.gap.source)
+                            .varint(each.gap.position)
+                            .bytes(each.accounts.toByteArray())
+                            .bytes(each.dismissed.toByteArray());
+                    if (each.gap.evidence != null) {
+                        each.gap.evidence.writeTo(out);
+                    }
+                });
     }
 
     @Override
@@ -150,6 +202,7 @@ public final class GapDoubts implements Section {
                 stored.worded(),
                 item.varint(),
                 BitSet.valueOf(item.bytes()),
-                BitSet.valueOf(item.bytes())));
+                BitSet.valueOf(item.bytes()),
+                item.remaining() > 0 ? Evidence.read(item) : null));
     }
 }

@@ -36,7 +36,10 @@ public record Gaps(Sections state) {
         if (known != null) {
             return openAgain(gap, known);
         }
-        boolean isFull = state.doubts.ofGaps.all().size() >= MOST_SHARED;
+        boolean isFull = state.doubts.ofGaps.all().stream()
+                        .filter(GapDoubts.Open::isOfSource)
+                        .count()
+                >= MOST_SHARED;
         if (isFull && flagsEveryAccount()) {
             // It stands for gaps of any source, so no list of accounts may narrow it.
             open(

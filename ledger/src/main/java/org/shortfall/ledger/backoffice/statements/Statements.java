@@ -7,6 +7,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.backoffice.flags.UnverifiedAccounts;
 import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -92,6 +93,11 @@ public final class Statements {
             // one's.
             if (timeNs == old.tradesNs() && !cutOff.opening() && state.history.isKept()) {
                 state.cutOffs.pastChanged(account, state.progress.position());
+                // A statement with no breaks sends no adjustment unless the account awaits one.
+                if (cutOff.withCash() && new UnverifiedAccounts(state).awaitsStatement(account, timeNs)) {
+                    state.doubts.raise(account, HALF_ADJUSTED);
+                    state.cutOffs.set(account, new Closed(timeNs, cashNs, state.progress.position(), 0, 0, true));
+                }
             }
             return Verdict.DUPLICATE;
         }
@@ -223,6 +229,7 @@ public final class Statements {
             state.loads.end(account);
             if (closed.coversCash(closed.tradesNs())) {
                 state.unbookedRows.end(account);
+                new UnverifiedAccounts(state).statementBooked(account, closed.cashNs());
             }
             state.newAccounts.stopWaiting(account);
             state.undated.reconciled(account, closed, adjustment);
