@@ -58,6 +58,13 @@ final class CsvOptions {
     private Spelling.@Nullable Sign debitSign;
 
     @Option(
+            names = "--fractions",
+            paramLabel = "treasury|grain|cme",
+            description = "Whether a future's price such as 111'06 is in 32nds or in eighths."
+                    + " With cme, one digit is eighths and two are 32nds.")
+    private Spelling.@Nullable Fractions fractions;
+
+    @Option(
             names = "--exact-ids",
             description = "Ids of over 15 digits that end in zeros were not rounded by a spreadsheet.")
     private boolean exactIds;
@@ -138,7 +145,15 @@ final class CsvOptions {
 
     Spelling spelling() {
         return new Spelling(
-                decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds, raggedRows, monthlyOptions);
+                decimalMark,
+                dateOrder,
+                timeZone,
+                sessionStart,
+                debitSign,
+                fractions,
+                exactIds,
+                raggedRows,
+                monthlyOptions);
     }
 
     CsvTable open(Path file, Layout layout, ShortfallClient cluster) {

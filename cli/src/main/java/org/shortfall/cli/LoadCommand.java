@@ -128,6 +128,11 @@ final class LoadCommand extends Subcommand {
     private boolean legsShareIds;
 
     @Option(
+            names = "--rows-are-copies",
+            description = "Equal rows of trades or cash that have one id are copies, and count once.")
+    private boolean hasCopies;
+
+    @Option(
             names = "--valid-through",
             paramLabel = "DATE",
             description =
@@ -233,7 +238,7 @@ final class LoadCommand extends Subcommand {
             InputFile file;
             FileCheck check;
             try (RowProgress progress = new RowProgress("Checking", RowProgress.UNKNOWN_TOTAL)) {
-                file = new InputFile(csv.open(source, kind, cluster), kind, legsShareIds);
+                file = new InputFile(csv.open(source, kind, cluster), kind, legsShareIds, hasCopies);
                 defined = instrumentsFor(file, source, cluster);
                 check = FileCheck.of(file, defined, progress);
                 if (check.badRows().isEmpty()) {

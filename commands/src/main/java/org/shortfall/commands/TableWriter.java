@@ -8,14 +8,19 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.util.Collection;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Writes CSV that is safe to open in a spreadsheet. */
 public final class TableWriter implements AutoCloseable {
     /** Text that already looks guarded gets one more apostrophe, so that taking one off always gives it back. */
-    private static final Pattern FORMULA_START = Pattern.compile("(^|[;\\t\\r\\n])(?='*[\\s\"]*[-=+@])");
+    private static final Pattern FORMULA_START = Pattern.compile("(^(?=')|(?:^|[;\\t\\r\\n])(?='*[\\s\"]*[-=+@]))");
 
-    private static final Pattern GUARD = Pattern.compile("(^|[;\\t\\r\\n])'(?='*[\\s\"]*[-=+@])");
+    private static final Pattern GUARD = Pattern.compile("^'|([;\\t\\r\\n])'(?='*[\\s\"]*[-=+@])");
+
+    /** Other programs keep a long id from being read as a number by writing {@code ="123"} or {@code '123'}. */
+    private static final Pattern ENCLOSED = Pattern.compile("=\"([^\"]*)\"|'(\\p{Alnum}[^']*)'");
+
     private static final CsvFactory FACTORY = CsvFactory.builder()
             .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
@@ -60,9 +65,15 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
-    /** A name as it was before {@link #write} guarded it. */
+    /** A cell's text as it was before {@link #write}, or another program, marked it as text for a spreadsheet. */
     public static String withoutGuard(String cell) {
-        return cell.indexOf('\'') < 0 ? cell : GUARD.matcher(cell).replaceAll("$1");
+        if (cell.indexOf('\'') < 0 && !cell.startsWith("=")) {
+            return cell;
+        }
+        Matcher enclosed = ENCLOSED.matcher(cell);
+        return enclosed.matches()
+                ? enclosed.replaceFirst("$1$2").strip()
+                : GUARD.matcher(cell).replaceAll("$1");
     }
 
     /** A spreadsheet that splits at semicolons or tabs starts a cell after each, so those places count too. */

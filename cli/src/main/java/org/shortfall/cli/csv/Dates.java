@@ -35,6 +35,9 @@ final class Dates {
     /** FIX's timestamp, which is in UTC by definition. */
     private static final Pattern FIX_STAMP = Pattern.compile("[0-9]{8}-[0-9]{2}:[0-9]{2}:[0-9]{2}(?:\\.[0-9]+)?");
 
+    /** Seconds since 1970, with milliseconds, microseconds or nanoseconds. No date in this century begins with a 1 and is as long. */
+    private static final Pattern SINCE_1970 = Pattern.compile("(1[0-9]{9})(?:\\.([0-9]{1,9})|((?:[0-9]{3}){0,3}))");
+
     private static final Pattern YEAR_FIRST = Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})");
     private static final Pattern COMPACT = Pattern.compile("([0-9]{4})([0-9]{2})([0-9]{2})");
     private static final Pattern SHORT_FIRST = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{4}|[0-9]{2})");
@@ -70,6 +73,13 @@ final class Dates {
     }
 
     Written read(String column, String text) {
+        Matcher count = text.startsWith("1") ? SINCE_1970.matcher(text) : null;
+        if (count != null && count.matches()) {
+            String fraction = requireNonNullElse(count.group(2), count.group(3)) + "000000000";
+            LocalDateTime utc = LocalDateTime.ofEpochSecond(
+                    Long.parseLong(count.group(1)), Integer.parseInt(fraction.substring(0, 9)), ZoneOffset.UTC);
+            return new Written(column, text, utc.toLocalDate(), utc.toLocalTime(), "Z");
+        }
         try {
             Matcher parts = split(column, text);
             String zone = requireNonNullElse(parts.group("zone"), "");

@@ -17,6 +17,7 @@ import org.shortfall.model.rows.ScheduleRows;
  * @param fixed the values of columns that the file lacks
  * @param unread the places of the others, but for those that the user said to pass over
  * @param headings the cells of the header
+ * @param guessesSide the side comes from a column that is not called so, and that no option named
  * @param figure the column of a row's quantity or amount, or empty
  */
 record Header(
@@ -30,6 +31,7 @@ record Header(
         Set<String> fixedQualifiers,
         List<Integer> unread,
         List<String> headings,
+        boolean guessesSide,
         String figure,
         Layout layout) {
     private static final List<String> CONTRACT_COLUMNS = Stream.of(

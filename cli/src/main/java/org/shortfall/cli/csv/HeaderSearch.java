@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Layout;
 
 /** Finds a file's header, and what each of its columns is for. */
@@ -132,6 +133,7 @@ record HeaderSearch(Layout kind, Columns told) {
                 .findFirst()
                 .orElse("");
         requireComplete(row.line, places, figure);
+        Integer side = places.get(Directions.COLUMN);
         Map<String, Integer> qualifiers = new HashMap<>(places);
         own().forEach(qualifiers::remove);
         Map<String, String> fixed = new HashMap<>(told.fixed());
@@ -154,6 +156,7 @@ record HeaderSearch(Layout kind, Columns told) {
                 fixedQualifiers,
                 unread,
                 row.cells,
+                side != null && heldBy(row.cells.get(side)).isEmpty(),
                 figure,
                 kind);
     }

@@ -9,6 +9,7 @@ final class Ids {
     private static final int DIGITS_KEPT = 15;
     private static final Set<String> IDS = Set.of("exec_id", "ref_exec_id", "sequence", "fill_sequence");
     private static final Pattern WITH_EXPONENT = Pattern.compile("(?i)[0-9](?:[.,][0-9]+E\\+?|E\\+)[0-9]{2,3}");
+    private static final Pattern STILL_GUARDED = Pattern.compile("(?s)[`\"\u2018\u2019\u201C].*|=.*[\"(].*");
 
     /** One id with all its digits shows that the others have theirs. */
     private final Convention<Boolean> areExact;
@@ -24,6 +25,13 @@ final class Ids {
                 && WITH_EXPONENT.matcher(text).matches()) {
             throw new InvalidInputException(
                     "%s '%s' was rounded by a spreadsheet: save that column as text".formatted(column, text));
+        }
+        if (!Character.isLetterOrDigit(text.charAt(0))
+                && IDS.contains(column)
+                && STILL_GUARDED.matcher(text).matches()) {
+            throw new InvalidInputException(
+                    "%s '%s' is wrapped for a spreadsheet, and would count as another id: remove the quotes or the formula"
+                            .formatted(column, text));
         }
         if (text.length() > DIGITS_KEPT && IDS.contains(column) && text.chars().allMatch(Character::isDigit)) {
             if (text.startsWith("0") || text.chars().skip(DIGITS_KEPT).anyMatch(digit -> digit != '0')) {

@@ -14,10 +14,11 @@ import org.shortfall.model.rows.RowKind;
  * A CSV file as inputs.
  *
  * @param legsShareIds the legs of a spread may have one ExecID, so that only their instruments tell them apart
+ * @param hasCopies a trade or a cash movement that the file has twice is meant once
  */
-public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds) {
+public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds, boolean hasCopies) {
     public InputFile(CsvTable table, RowKind kind) {
-        this(table, kind, false);
+        this(table, kind, false, false);
     }
 
     /** Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row. */

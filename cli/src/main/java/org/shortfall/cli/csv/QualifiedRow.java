@@ -65,6 +65,10 @@ final class QualifiedRow implements Fields {
         return row;
     }
 
+    Spelling spelling() {
+        return spelling;
+    }
+
     /** Refuses the row if its columns contradict each other. */
     void check() {
         if (row.header().hasSide() && isPositiveByDefault()) {
@@ -224,7 +228,8 @@ final class QualifiedRow implements Fields {
         CurrencyMark mark = CurrencyMark.in(text);
         String number = mark == null ? text : mark.number();
         Instrument defined = instrument();
-        BigDecimal ticks = isQuote ? ThirtySeconds.read(column, number, kind(), defined) : null;
+        BigDecimal ticks =
+                isQuote ? FractionalPrices.read(column, number, kind(), defined, spelling.fractions()) : null;
         BigDecimal value = ticks != null ? ticks : row.numbers().decimal(column, number);
         Denomination units = mark != null && row.header().definesTerms() ? unitsOfStock(column, defined) : null;
         if (mark != null && units != null && units.inHundredths()) {

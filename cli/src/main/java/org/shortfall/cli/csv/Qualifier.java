@@ -78,7 +78,7 @@ enum Qualifier {
     }
 
     /** Beside a trade, long or short is said of the position that it leaves. */
-    private static boolean isTrade(Layout layout) {
+    static boolean isTrade(Layout layout) {
         return has(layout, "source") && (has(layout, "quantity") || has(layout, "exec_id"));
     }
 

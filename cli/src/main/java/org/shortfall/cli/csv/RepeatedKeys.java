@@ -5,11 +5,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.Execution;
+import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Report;
 
 /**
- * Finds rows that repeat a key with other content, or a position at all, in 8 bytes a row. One pass collects the keys' hashes; only if some
+ * Finds rows that repeat another's key, in 8 bytes a row. One pass collects the keys' hashes; only if some
  * repeat is the file read again, to compare those rows. A very large file takes its keys a share at a time.
  */
 final class RepeatedKeys {
@@ -57,24 +62,32 @@ final class RepeatedKeys {
                         firstLines[i] = line;
                         keyChecks[i] = key.hashCode();
                         contents[i] = RowKey.contentHash(input);
-                    } else if (i >= 0 && keyChecks[i] == key.hashCode() && input instanceof OpeningPosition) {
-                        badRows.add(
-                                line,
-                                "it has the same %s as line %d: add up lots, or give them different books"
-                                        .formatted(key.columns(), firstLines[i]));
-                    } else if (i >= 0 && keyChecks[i] == key.hashCode() && contents[i] != RowKey.contentHash(input)) {
-                        badRows.add(
-                                line,
-                                "it has the same %s as line %d, but other content%s"
-                                        .formatted(
-                                                key.columns(),
-                                                firstLines[i],
-                                                input instanceof Execution && !file.legsShareIds()
-                                                        ? ": for a spread's legs, give --legs-share-ids"
-                                                        : ""));
+                    } else if (i >= 0 && keyChecks[i] == key.hashCode()) {
+                        String fault = faultOfRepeat(input, contents[i] == RowKey.contentHash(input), file);
+                        if (fault != null) {
+                            badRows.add(
+                                    line,
+                                    "it has the same %s as line %d%s".formatted(key.columns(), firstLines[i], fault));
+                        }
                     }
                 },
                 new BadRows());
+    }
+
+    /** Null if the row may be loaded beside the earlier one with its key. */
+    private static @Nullable String faultOfRepeat(Input input, boolean isEqual, InputFile file) {
+        if (input instanceof OpeningPosition) {
+            return ": add up lots, or give them different books";
+        } else if (!isEqual) {
+            return input instanceof Execution && !file.legsShareIds()
+                    ? ", but other content: for a spread's legs, give --legs-share-ids"
+                    : ", but other content";
+        }
+        // A broker that cancels a trade and books it again may reuse its id. The cluster would count the two rows once.
+        boolean movesAHolding = input instanceof Report || input instanceof CashMovement || input instanceof Delivery;
+        return movesAHolding && !file.hasCopies()
+                ? ", so only one of them would be booked: give it an id of its own, or give --rows-are-copies"
+                : null;
     }
 
     private static long[] repeatedHashes(List<RepeatedKeys> parts) {

@@ -139,7 +139,8 @@ record StatedValue(QualifiedRow row) {
         for (String column : PRICES.stream().filter(plain::states).toList()) {
             CurrencyMark mark = CurrencyMark.in(plain.cell(column));
             String number = mark == null ? plain.cell(column) : mark.number();
-            BigDecimal ticks = ThirtySeconds.readRoughly(column, number, row.kind());
+            BigDecimal ticks = FractionalPrices.readRoughly(
+                    column, number, row.kind(), row.spelling().fractions());
             BigDecimal price = ticks != null
                     ? ticks
                     : plain.numbers().decimal(column, number).abs();

@@ -2,6 +2,7 @@ package org.shortfall.cli.csv;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,13 +19,16 @@ final class UnreadColumns {
 
     private final Header header;
     private final List<Column> columns;
+    private final SideWords sides;
 
     UnreadColumns(Header header) {
         this.header = header;
+        this.sides = new SideWords(header);
         this.columns = header.unread().stream().map(Column::new).toList();
     }
 
     void see(QualifiedRow row, int line) {
+        sides.see(row);
         for (Column column : columns) {
             column.see(row, line);
         }
@@ -43,9 +47,10 @@ final class UnreadColumns {
                 .filter(column -> column.isUsed && column.fault != null)
                 .toList();
         if (refused.isEmpty()) {
-            return List.of();
+            // A second column that agrees with every row's side confirms it.
+            return columns.stream().anyMatch(column -> column.hasSides) ? List.of() : sides.refusal();
         }
-        List<String> lines = new ArrayList<>();
+        List<String> lines = new ArrayList<>(sides.refusal());
         refused.forEach(column -> lines.add("column '" + column.heading + "' has " + column.fault));
         List<String> lacking = header.layout().optional().stream()
                 .filter(ours ->
@@ -57,11 +62,16 @@ final class UnreadColumns {
         }
         lines.add("To read a column, give --column OURS=THEIRS."
                 + (lacking.isEmpty() ? "" : " The file has no " + String.join(", ", lacking) + "."));
-        lines.add("If they change nothing else, these options load it: "
-                + refused.stream()
-                        .map(column -> column.options(refused))
-                        .distinct()
-                        .collect(Collectors.joining(" ")));
+        List<String> choices = refused.stream()
+                .map(column -> column.choice(refused))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (choices.isEmpty()) {
+            lines.add("If they change nothing else, these options load it: "
+                    + refused.stream().map(Column::options).distinct().collect(Collectors.joining(" ")));
+        }
+        lines.addAll(choices);
         return lines;
     }
 
@@ -71,8 +81,10 @@ final class UnreadColumns {
         final List<Harmless> excuses;
         final boolean mindsZero;
         volatile boolean isUsed;
-        /** Our column that this one seems to hold, or empty. */
-        volatile String holds = "";
+        /** Whether some cell is nothing but a word for a side. */
+        volatile boolean hasSides;
+        /** A cell that speaks of the opposite side to its row's, and its line. */
+        volatile @Nullable String contradiction;
 
         volatile @Nullable String fault;
 
@@ -94,15 +106,23 @@ final class UnreadColumns {
             }
             if (fault == null && !isHarmless(value, row)) {
                 fault = (value.isEmpty() ? "nothing" : "'" + Row.shortened(value) + "'") + " in line " + line;
-                boolean lacksSide = Qualifier.has(header.layout(), Directions.COLUMN) && !header.hasSide();
-                // Beside a trade, long or short is said of the position that it leaves.
-                boolean isSide = row.signOf(value) != 0 && !(row.has("source") && value.matches("(?i)long|short|l"));
-                holds = excuses.contains(Harmless.WHOLE_QUANTITY)
-                        ? "quantity"
-                        : excuses.contains(Harmless.SAME_PRICE)
-                                ? "price"
-                                : lacksSide && isSide ? Directions.COLUMN : "";
             }
+            if (!hasSides && (fault != null || excuses.contains(Harmless.SAME_SIDE)) && sides.isSide(value, row)) {
+                hasSides = true;
+            }
+            if (fault != null && contradiction == null && sides.contradicts(value, row)) {
+                contradiction = "'" + Row.shortened(value) + "' in line " + line;
+            }
+        }
+
+        /** Our column that this one seems to hold, or empty. */
+        String holds() {
+            if (excuses.contains(Harmless.WHOLE_QUANTITY)) {
+                return "quantity";
+            } else if (excuses.contains(Harmless.SAME_PRICE)) {
+                return "price";
+            }
+            return hasSides && sides.areLacking() ? Directions.COLUMN : "";
         }
 
         private boolean isHarmless(String value, QualifiedRow row) {
@@ -117,10 +137,28 @@ final class UnreadColumns {
             }
         }
 
-        /** To ignore an order's filled quantity or average price would book what was only asked for. */
-        String options(List<Column> refused) {
-            if (holds.isEmpty()
-                    || refused.stream().anyMatch(other -> other.place != place && other.holds.equals(holds))) {
+        /** What the user must decide, if any options that we could print for this column might misread the file. */
+        @Nullable
+        String choice(List<Column> refused) {
+            String holds = holds();
+            List<String> rivals = refused.stream()
+                    .filter(other -> other.holds().equals(holds))
+                    .map(other -> quoted(other.heading))
+                    .toList();
+            if (!holds.isEmpty() && rivals.size() > 1) {
+                return "Any of %s could be the %s: give --column %2$s=THEIRS for the right one, and ignore the others."
+                        .formatted(String.join(", ", rivals), holds);
+            }
+            return holds.isEmpty() && contradiction != null
+                    ? "Column %s has %s, but that row would be booked on the other side. Find which is right before you ignore either."
+                            .formatted(quoted(heading), contradiction)
+                    : null;
+        }
+
+        /** To ignore an order's filled quantity, its average price or its side would book what was not traded. */
+        String options() {
+            String holds = holds();
+            if (holds.isEmpty()) {
                 return ignoring(heading);
             }
             Integer displaced = header.columns().get(holds);

@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +120,7 @@ class BrokerExportsTest {
     void aMonthAloneNamesAnOptionOnlyIfTheFileIsSaidToMeanTheMonthlyOne() throws IOException {
         String text = row(RowKind.POSITIONS, "Right=C; Strike=7.5; Expiry=202703");
         assertThat(read(RowKind.POSITIONS, text)).singleElement().asString().contains("--monthly-options");
-        spelling = new Spelling(null, null, null, null, null, false, false, true);
+        spelling = new Spelling(null, null, null, null, null, null, false, false, true);
         assertThat(read(RowKind.POSITIONS, text)).containsExactly("10 OAK   270319C00007500");
     }
 
@@ -249,6 +251,9 @@ class BrokerExportsTest {
             case "Avg Price" -> "--column price='Avg Price' --ignore-column 'price'";
             default -> "'" + last[0] + "'";
         };
+        if (last[1].matches("YOU SOLD OAK|Wire Out")) {
+            options = "Find which is right before you ignore either.";
+        }
         assertThat(read(kind, text)).contains(named).last().asString().endsWith(options);
 
         columns = new Columns(Map.of(), Map.of(), List.of(last[0]), List.of(), false);
@@ -302,8 +307,10 @@ class BrokerExportsTest {
     @Test
     void anEmptyStatusAmongOthersIsNotFilledInAnyPartOfTheFile() throws IOException {
         String text = "source,sequence,account,instrument,quantity,price,status\n"
-                + "x,1,A,OAK,1,80,\n".repeat(50)
-                + "x,2,A,OAK,1,80,Filled\n";
+                + IntStream.range(0, 50)
+                        .mapToObj("x,%d,A,OAK,1,80,\n"::formatted)
+                        .collect(Collectors.joining())
+                + "x,50,A,OAK,1,80,Filled\n";
         for (int parts : new int[] {1, 4}) {
             assertThat(FileCheck.of(file(RowKind.FILLS, text), DEFINED, _ -> {}, 1, parts)
                             .badRows()

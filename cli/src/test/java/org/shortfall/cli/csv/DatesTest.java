@@ -60,7 +60,7 @@ class DatesTest {
         assertThatThrownBy(() -> dates.timeNs(dates.read("time", "2027-01-15 09:30")))
                 .hasMessageContaining("--time-zone");
         Dates newYork = new Dates(
-                new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false, false, false), NOW_NS);
+                new Spelling(null, null, ZoneId.of("America/New_York"), null, null, null, false, false, false), NOW_NS);
         assertThat(newYork.timeNs(newYork.read("time", "2027-01-15 9:30")))
                 .isEqualTo(dates.timeNs(dates.read("time", "2027-01-15T14:30Z")));
         assertThatThrownBy(() -> newYork.timeNs(newYork.read("time", "2026-11-01 01:30")))

@@ -77,6 +77,7 @@ class FileCheckTest {
                         row -> assertThat(row).startsWith("line 5: the price is negative, and ALPHA"),
                         row -> assertThat(row).isEqualTo("line 7: account is empty"),
                         row -> assertThat(row).startsWith("line 8: it has the same source and sequence as line 2"),
+                        row -> assertThat(row).startsWith("line 9: it has the same source and sequence as line 6"),
                         row -> assertThat(row).startsWith("line 10: 'note' has no column"),
                         row -> assertThat(row).startsWith("line 12: its quotes are broken"));
     }

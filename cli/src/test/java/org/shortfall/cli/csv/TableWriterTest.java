@@ -17,7 +17,10 @@ import org.shortfall.commands.TableWriter;
 
 class TableWriterTest {
     @ParameterizedTest
-    @ValueSource(strings = {"=D", "'=D", "''=D", "'D", "'", "x;'-1", "x;-1", "' +3", "'\"@A", "O'-Neil"})
+    @ValueSource(
+            strings = {
+                "=D", "'=D", "''=D", "'D", "'", "x;'-1", "x;-1", "' +3", "'\"@A", "O'-Neil", "'7'", "=\"7\"", "=a'"
+            })
     void aGuardedNameReadsBackAsItWas(String name, @TempDir Path folder) throws IOException {
         Path file = folder.resolve("names.csv");
         try (Writer out = Files.newBufferedWriter(file);

@@ -86,7 +86,7 @@ class UnclearFilesTest {
             """)
     void aTradesTimeGoesByItsCellsAndNotByTheirColumns(String columns, String cells, String expected) {
         spelling = new Spelling(
-                null, Spelling.DateOrder.MDY, ZoneId.of("America/New_York"), null, null, false, false, false);
+                null, Spelling.DateOrder.MDY, ZoneId.of("America/New_York"), null, null, null, false, false, false);
         StringBuilder text = new StringBuilder(FILL + "," + columns);
         int sequence = 0;
         for (String cell : cells.split("~", -1)) {
@@ -97,7 +97,7 @@ class UnclearFilesTest {
 
     @Test
     void aDateAloneIsTheSameTimeInEveryKindOfFile() {
-        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false, false, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, null, false, false, false);
         assertThat(List.of(
                         read(RowKind.EXECUTIONS, EXECUTION + "~v,2027-01-05,X,A,buy,ELM,1,50", UnclearFilesTest::time),
                         read(RowKind.PRICES, "instrument,price,time~ELM,50,2027-01-05", UnclearFilesTest::time),
@@ -127,7 +127,7 @@ class UnclearFilesTest {
             OILF | 21:05 | 00:00 | 2027-01-06T03:05:00Z
             """)
     void anEveningsTradeMayBeFromTheDayBeforeItsTradeDate(String name, String time, LocalTime start, String expected) {
-        spelling = new Spelling(null, null, ZoneId.of("America/Chicago"), start, null, false, false, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/Chicago"), start, null, null, false, false, false);
         assertThat(read(
                         RowKind.EXECUTIONS,
                         EXECUTION + ",time~v,2027-01-05,X,A,buy," + name + ",1,70," + time,
@@ -145,7 +145,7 @@ class UnclearFilesTest {
             26/01/27  | DMY | 2027-01-26T14:30:00Z
             """)
     void aYearOfTwoDigitsIsNotGuessedAt(String date, Spelling.DateOrder order, String expected) {
-        spelling = new Spelling(null, order, null, null, null, false, false, false);
+        spelling = new Spelling(null, order, null, null, null, null, false, false, false);
         assertThat(read(
                         RowKind.DIVIDENDS,
                         "source,sequence,instrument,amount,ex_time~v,1,ELM,2," + date + " 09:30 ET",
@@ -268,7 +268,7 @@ class UnclearFilesTest {
     @ParameterizedTest
     @CsvSource({"PLUS, -40 30", "MINUS, 40 -30"})
     void anOptionSaysWhichDebitsAreReversals(Spelling.Sign sign, String expected) {
-        spelling = new Spelling(null, null, null, null, sign, false, false, false);
+        spelling = new Spelling(null, null, null, null, sign, null, false, false, false);
         assertThat(read(
                         RowKind.CASH,
                         "source,sequence,account,Debit,Credit~b,1,A,40,~b,2,A,-30,",
@@ -307,7 +307,7 @@ class UnclearFilesTest {
             12E45              | 123456789012340    | false | 1 ELM 1 ELM
             """)
     void anIdThatASpreadsheetRoundedIsRefused(String one, String other, boolean exact, String expected) {
-        spelling = new Spelling(null, null, null, null, null, exact, false, false);
+        spelling = new Spelling(null, null, null, null, null, null, exact, false, false);
         String rows = "~v,2027-01-05,%s,A,buy,ELM,1,50~v,2027-01-05,%s,A,buy,ELM,1,50".formatted(one, other);
         assertThat(read(RowKind.EXECUTIONS, EXECUTION + rows, UnclearFilesTest::figure))
                 .contains(expected);
@@ -356,7 +356,7 @@ class UnclearFilesTest {
 
     @Test
     void theSignOfDebitsSaysNothingOfShorts() {
-        spelling = new Spelling(null, null, null, null, Spelling.Sign.MINUS, false, false, false);
+        spelling = new Spelling(null, null, null, null, Spelling.Sign.MINUS, null, false, false, false);
         assertThat(read(RowKind.POSITIONS, "account,instrument,Long,Short~A,ELM,,5", UnclearFilesTest::figure))
                 .isEqualTo("-5 ELM");
     }
@@ -370,7 +370,7 @@ class UnclearFilesTest {
 
     @Test
     void theStatedZonesMidnightIsNoCutOffInAnyZone() {
-        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false, false, false);
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, null, false, false, false);
         InputFile file = file(RowKind.POSITIONS, "account,instrument,quantity,as_of~A,ELM,1,2027-01-05T05:00:00Z");
         assertThat(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe()).isEmpty();
         List<StatedCutOff> stated =
@@ -460,7 +460,7 @@ class UnclearFilesTest {
         String text = FILL + ",order_id~v,1,A,ELM,100,150.25,88123~v,2,A,ELM,50,150.10";
         assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).contains("give --ragged-rows");
 
-        spelling = new Spelling(null, null, null, null, null, false, true, false);
+        spelling = new Spelling(null, null, null, null, null, null, false, true, false);
         assertThat(read(RowKind.FILLS, text, UnclearFilesTest::figure)).isEqualTo("100 ELM 50 ELM");
     }
 
@@ -748,7 +748,8 @@ class UnclearFilesTest {
             return new InputFile(
                     new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory),
                     kind,
-                    legsShareIds);
+                    legsShareIds,
+                    false);
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -3,6 +3,8 @@ package org.shortfall.model.rows;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.shortfall.model.InvalidInputException;
 
 /** The words that give an unsigned figure its sign. */
@@ -21,6 +23,8 @@ public enum Directions {
     /** The column that holds the word. */
     public static final String COLUMN = "side";
 
+    private static final Pattern WITH_ORDER_TYPE = Pattern.compile("(?:market|limit|stop|stoplimit)(?<side>buy|sell)");
+
     private final String expected;
     private final Set<String> positive;
     private final Set<String> negative;
@@ -31,12 +35,16 @@ public enum Directions {
         this.negative = Set.of(negative.split(" "));
     }
 
-    /** 1 or -1, or 0 for another word. Case, spaces and punctuation don't count. */
+    /** 1 or -1, or 0 for another word. Case, spaces, punctuation and an order type, as in {@code Limit sell}, don't count. */
     public int signOf(String text) {
         StringBuilder letters = new StringBuilder();
         text.toLowerCase(Locale.ROOT).chars().filter(Character::isLetterOrDigit).forEach(letters::appendCodePoint);
         String word = letters.toString();
-        return positive.contains(word) ? 1 : negative.contains(word) ? -1 : 0;
+        if (positive.contains(word) || negative.contains(word)) {
+            return positive.contains(word) ? 1 : -1;
+        }
+        Matcher order = WITH_ORDER_TYPE.matcher(word);
+        return this == QUANTITY && order.matches() ? signOf(order.group("side")) : 0;
     }
 
     int signOf(Fields row) {
