@@ -56,13 +56,31 @@ final class BookOptions {
     @Option(names = "--schedules", description = "Put a fifth of the accounts on fifty house schedules.")
     private boolean schedules;
 
+    @Option(
+            names = "--flat",
+            description = "Give the options nine tenths of the ticks, spread more evenly, so that fewer are conflated.")
+    private boolean flat;
+
+    @Option(
+            names = "--feeds",
+            paramLabel = "KIND",
+            description =
+                    "lossy (the default): each site gets some ticks late and loses a few. sequenced: no tick is late or lost.")
+    private Feeds feeds = Feeds.LOSSY;
+
+    enum Feeds {
+        LOSSY,
+        SEQUENCED
+    }
+
     enum Vectors {
         STOCKS,
         NONE
     }
 
     BookShape shape() {
-        MarketShape market = new MarketShape(vectors == Vectors.NONE, longChains, groupedStocks, schedules);
+        MarketShape market = new MarketShape(
+                vectors == Vectors.NONE, longChains, groupedStocks, schedules, flat, feeds == Feeds.SEQUENCED);
         return new BookShape(
                 scale, seed, wide, !tidy, (int) Limits.whole("--share", share, 1, Integer.MAX_VALUE), market);
     }

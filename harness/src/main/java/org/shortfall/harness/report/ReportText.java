@@ -41,6 +41,9 @@ public final class ReportText {
         if (!book.market().differences().isEmpty()) {
             text.line("Instruments: %s.", String.join(", ", book.market().differences()));
         }
+        if (book.market().flat()) {
+            text.line("Ticks: flat.");
+        }
         if (report.run().route() != FillRoute.NUMBERED) {
             text.lines.add(report.run().route().description());
         }

@@ -33,7 +33,7 @@ public record TrafficShape(List<AtSite> sites, int burstsPerS, int readOfAllEver
         }
         Dice dice = schedule.dice("traffic shape");
         return new TrafficShape(
-                sites(dice.fork("sites")),
+                sites(dice.fork("sites"), book.market().sequencedFeeds()),
                 3 + dice.below(0, 3),
                 2_000 + dice.below(1, 3_000),
                 resends(dice.fork("resends"), schedule.seconds()));
@@ -46,7 +46,7 @@ public record TrafficShape(List<AtSite> sites, int burstsPerS, int readOfAllEver
                 : source.share() * Source.SITES * sites.get(source.site()).fillShare();
     }
 
-    private static List<AtSite> sites(Dice dice) {
+    private static List<AtSite> sites(Dice dice, boolean sequencedFeeds) {
         int busiest = dice.below(0, Source.SITES);
         double most = dice.between(1, 0.4, LARGEST_FILL_SHARE);
         double next = (1 - most) * dice.between(2, 0.35, 0.65);
@@ -54,8 +54,8 @@ public record TrafficShape(List<AtSite> sites, int burstsPerS, int readOfAllEver
         return IntStream.range(0, Source.SITES)
                 .mapToObj(site -> new AtSite(
                         fillShares[Math.floorMod(site - busiest, Source.SITES)],
-                        dice.fork("late").between(site, 0.001, 0.01),
-                        dice.fork("lost").between(site, 0.0001, 0.001)))
+                        sequencedFeeds ? 0 : dice.fork("late").between(site, 0.001, 0.01),
+                        sequencedFeeds ? 0 : dice.fork("lost").between(site, 0.0001, 0.001)))
                 .toList();
     }
 

@@ -21,6 +21,9 @@ public final class WorkloadInstruments {
     /** A cent as {@link Decimals}. */
     public static final long CENT = Decimals.ONE / 100;
 
+    /** The options' total tick weight in a flat market. That of all other instruments is about a ninth of this. */
+    private static final double FLAT_OPTIONS_WEIGHT = 50;
+
     private static final int OPTION_MULTIPLIER = 100;
     private static final int FUTURE_MULTIPLIER = 50;
     private static final long PROBE_CENTS = 10_000;
@@ -52,6 +55,7 @@ public final class WorkloadInstruments {
 
     private final int feeds;
     private final boolean suppliesVectors;
+    private final boolean isFlat;
     private final BitSet silent = new BitSet();
     private final Dice dice;
     private final String[] names;
@@ -68,6 +72,7 @@ public final class WorkloadInstruments {
         probes = new Range(options.end(), shape.probes());
         feeds = shape.feeds();
         suppliesVectors = !shape.market().noVectors();
+        isFlat = shape.market().flat();
         dice = shape.dice("market");
         listed = shape.untidy() ? new ListedMarket(stocks, futures, indexes, options, shape.market(), dice) : null;
         names = new String[count];
@@ -198,6 +203,11 @@ public final class WorkloadInstruments {
         }
         if (indexes.holds(instrument)) {
             return 1 / (3 + 50.0 * (instrument - indexes.first()));
+        }
+        if (isFlat && options.holds(instrument)) {
+            // A Zipf law with an exponent of 0.5. Its first n terms add up to about twice the square root of n.
+            return FLAT_OPTIONS_WEIGHT
+                    / (2 * Math.sqrt(options.count()) * Math.sqrt(1.0 + instrument - options.first()));
         }
         return options.holds(instrument) ? 1 / (8 + 1.5 * (instrument - options.first())) : 0;
     }

@@ -62,6 +62,35 @@ class MarketShapeTest {
         }
     }
 
+    @Test
+    void aFlatMarketSpreadsNineTenthsOfItsTicksOverTheSameOptions() {
+        WorkloadInstruments flat = workload(new MarketShape(false, false, false, false, true, false))
+                .instruments();
+        int first = flat.options.first();
+        double options = IntStream.range(first, flat.options.end())
+                .mapToDouble(flat::tickWeight)
+                .sum();
+        double all =
+                IntStream.range(0, flat.count()).mapToDouble(flat::tickWeight).sum();
+
+        assertThat(options / all).isBetween(0.88, 0.94);
+        assertThat(flat.tickWeight(first) / flat.tickWeight(first + 99)).isBetween(9.99, 10.01);
+        assertThat(flat.definitions().toList())
+                .isEqualTo(STANDARD.instruments().definitions().toList());
+    }
+
+    @Test
+    void sequencedFeedsHaveNoLateOrLostTicksAndTheSameFills() {
+        BookShape book = workload(new MarketShape(false, false, false, false, false, true))
+                .shape();
+        Schedule schedule = new Schedule(7, Day.PEAK, true, 0, 4, List.of(book.peak()));
+
+        assertThat(TrafficShape.of(book, schedule).sites())
+                .isEqualTo(TrafficShape.of(STANDARD.shape(), schedule).sites().stream()
+                        .map(site -> new TrafficShape.AtSite(site.fillShare(), 0, 0))
+                        .toList());
+    }
+
     private static Collection<Long> seriesByUnderlying(Workload workload) {
         WorkloadInstruments instruments = workload.instruments();
         return IntStream.range(instruments.options.first(), instruments.options.end())
