@@ -149,6 +149,8 @@ public class TradingDays {
                 commit(new Activation(Version.V5));
             } else if (at == 212) {
                 commit(new Activation(Version.V6));
+            } else if (at == 216) {
+                commit(new Activation(Version.V7));
             }
             commit(bodies.get(at));
         }
@@ -455,8 +457,8 @@ public class TradingDays {
         long stamp = commit(new StampRequest(nowNs)).number();
         commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
         commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
-        commit(new Carried(2, 1, 0, Version.V6, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
-        commit(new Carried(2, 2, 1, Version.V6, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+        commit(new Carried(2, 1, 0, Version.V7, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V7, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
                 new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
         commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
         trade(3, 0.002);

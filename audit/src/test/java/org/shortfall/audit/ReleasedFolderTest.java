@@ -35,7 +35,9 @@ import org.shortfall.storage.StorageOptions;
             "src/test/resources/released/0.5.0",
             "src/test/resources/released/0.5.0-new",
             "src/test/resources/released/version-6",
-            "src/test/resources/released/version-6-new"
+            "src/test/resources/released/version-6-new",
+            "src/test/resources/released/0.6.0",
+            "src/test/resources/released/0.6.0-new"
         })
 class ReleasedFolderTest {
     private static final int RECOMPUTED_TAGS = 150;

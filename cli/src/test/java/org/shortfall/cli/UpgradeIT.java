@@ -54,7 +54,7 @@ class UpgradeIT {
     private String undated;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.5.0-version-6"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.5.0-version-6", "0.6.0"})
     void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
         Path release = RELEASES.resolve(version);
         undated = version.compareTo("0.3.0") >= 0 ? "undated_opening" : "";
@@ -97,6 +97,11 @@ class UpgradeIT {
         }
         if (version.compareTo("0.5.0") < 0) {
             dismissGap("absent-");
+        }
+        if (version.equals("0.6.0")) {
+            // The venue's first Logon was overdue when this cluster was recorded, and that gap must outlast the
+            // upgrade.
+            dismissGap("reset-");
         }
     }
 
