@@ -167,6 +167,13 @@ class Cluster:
         if data:
             shutil.copytree(data, self.data(n))
 
+    def replace(self, n, data=None):
+        """A machine that replaces another gets the folder that `replace` writes, and a backup if one is given."""
+        shutil.rmtree(self.host(n), ignore_errors=True)
+        subprocess.run([self.launcher, "replace", n, self.host(n)], env=self.env(), check=True, capture_output=True)
+        if data:
+            shutil.copytree(data, self.data(n))
+
     def hand_out(self, *nodes, name="cluster.toml"):
         for n in nodes:
             shutil.copy(self.dir + "/" + name, self.host(n) + "/new")
@@ -355,7 +362,7 @@ class Cluster:
         n = n or "a%d" % number
         self.kill(*shard(number))
         for each in shard(number):
-            self.install(each, backup if each == n else None)
+            self.replace(each, backup if each == n else None)
         self.start(*shard(number))
         self.alive(*shard(number))
         time.sleep(1)

@@ -17,13 +17,22 @@ from stage import H, PULSE, R, c, restart, rnd, settle
 RULES = 7
 
 
+def new_machine(name: str) -> None:
+    """Only a cluster with TLS has certificates to replace."""
+    c.homes[name] = c.scratch / f"machine-{now()}"
+    if c.trust:
+        done = c.cli("replace", name, c.homes[name])
+        assert done.returncode == 0, done
+    else:
+        shutil.copytree(c.dir, c.homes[name], ignore=shutil.ignore_patterns("data", "*.high-water"))
+
+
 def replace_b1() -> tuple[subprocess.Popen[Any], int]:
     old = c.procs.pop("b1"), c.shift
     c.helpers.append(old[0])
     old[0].send_signal(signal.SIGSTOP)
     c.shift = sum(SHIFTS) - c.shift
-    c.homes["b1"] = c.scratch / f"machine-{now()}"
-    shutil.copytree(c.dir, c.homes["b1"], ignore=shutil.ignore_patterns("data", "*.high-water"))
+    new_machine("b1")
     disks.forget("b1")
     c.name_b1(c.shift)
     restart("b1")
@@ -84,6 +93,11 @@ def recover(shard: int) -> str:
         c.kill(n)
         disks.wipe(n)
         c.high_water(n).unlink(missing_ok=True)
+        if c.trust:  # The machine is made again where it was, since the proxies and the disk's shim know that path.
+            done = c.cli("replace", n, new := c.scratch / f"machine-{now()}")
+            assert done.returncode == 0, done
+            shutil.copytree(new / "tls", c.home(n) / "tls", dirs_exist_ok=True)
+            shutil.move(new / c.high_water(n).name, c.high_water(n))
     rec["lost"] = now()
     c.links("reset", lambda k, s, a, b: s == shard)
     c.cut()

@@ -36,6 +36,7 @@ public final class Main {
                     RecomputeCommand.class,
                     TokenCommand.class,
                     RenewCommand.class,
+                    ReplaceCommand.class,
                     PrepareCommand.class,
                     FixSessionCommand.class,
                     BackupCommand.class,

@@ -79,6 +79,15 @@ public record ClusterFolder(Path path, ClusterConfig config) {
                 .map(archive -> path.resolve(archive.folder()).resolve(node.name()));
     }
 
+    /** The voter keeps this file outside its data folder. It is empty on a new machine that has yet to run the voter. */
+    public Path highWaterFile(VoterConfig voter) {
+        return path.resolve(voter.name() + ".high-water");
+    }
+
+    public Path peerCertificatesFile(VoterConfig voter) {
+        return path.resolve(voter.name() + ".peer-certificates");
+    }
+
     /** The launcher reads this file, if it exists. */
     public Path jvmOptions(VoterConfig node) {
         return path.resolve("jvm").resolve(node.name() + ".options");

@@ -12,7 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A's machine hangs and is replaced. Its old process later wakes up, still verified, and lacks what its successor has saved. */
+/**
+ * A's machine hangs and is replaced. Its old process later wakes up, still verified, and lacks what its successor has saved. These
+ * are the cases that the voting rules catch by themselves. The transport refuses the old machine in the others, by its certificate.
+ */
 class ReplacedMachineTest {
     private final SimCluster cluster = new SimCluster(11);
 
@@ -190,29 +193,6 @@ class ReplacedMachineTest {
         successor.run(() -> successor.sequencer.attest(0));
         cluster.awaitHealthy();
         assertThat(cluster.acceptsWrites()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "It sees exactly what it would if its partner had been down, and had come back with an empty disk",
-            withExceptions = AssertionError.class)
-    void oneThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersNewMachine() {
-        replaceACutOffAAndEmptyB();
-        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "While its replacement is not heard, it looks like a sole machine that was restored from an image",
-            withExceptions = AssertionError.class)
-    void itsNextBootDoesNotDisplaceAReplacementThatIsBrieflyOutOfTouch() {
-        SimDisk outdated = replaceAAndSaveWithoutC();
-        cluster.network.heal();
-        SimNode replacement = cluster.replace(A, outdated);
-        cluster.runMs(2000);
-        cluster.wake(replacement);
-        cluster.runMs(1000);
-        assertThat(replacement.isReplaced).isFalse();
     }
 
     @Test

@@ -1,12 +1,13 @@
 package org.shortfall.gateway;
 
+import java.net.ConnectException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
-/** Stands between the browser and a node, and can go silent without closing anything, as a dead network does. */
+/** Stands between a caller and a node, and can go silent without closing anything, as a dead network does. */
 final class Relay implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
     private volatile boolean silent;
@@ -39,9 +40,13 @@ final class Relay implements AutoCloseable {
         try {
             while (true) {
                 Socket browser = listener.accept();
-                Socket node = new Socket(listener.getInetAddress(), nodePort);
-                Thread.startVirtualThread(() -> copy(browser, node));
-                Thread.startVirtualThread(() -> copy(node, browser));
+                try {
+                    Socket node = new Socket(listener.getInetAddress(), nodePort);
+                    Thread.startVirtualThread(() -> copy(browser, node));
+                    Thread.startVirtualThread(() -> copy(node, browser));
+                } catch (ConnectException _) {
+                    browser.close();
+                }
             }
         } catch (IOException _) {
             // The relay was closed.

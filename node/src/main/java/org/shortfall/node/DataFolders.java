@@ -50,6 +50,7 @@ final class DataFolders {
      * @param mayUpgrade whether an operator has asked to open a folder that an {@link OldRelease} last ran
      */
     static DataFolder open(ClusterFolder cluster, NodeConfig node, boolean mayUpgrade) {
+        requireKnownMachine(cluster, node);
         boolean isOld = OldRelease.lastRan(FileDisk.open(cluster.dataFolder(node)));
         if (isOld && !mayUpgrade) {
             throw needsUpgrade(cluster.dataFolder(node));
@@ -76,6 +77,7 @@ final class DataFolders {
 
     /** For a witness, or for a node that is not about to run. */
     static DataFolder openAsItIs(ClusterFolder cluster, VoterConfig voter) {
+        requireKnownMachine(cluster, voter);
         if (voter instanceof NodeConfig && OldRelease.lastRan(FileDisk.open(cluster.dataFolder(voter)))) {
             throw needsUpgrade(cluster.dataFolder(voter));
         }
@@ -105,6 +107,24 @@ final class DataFolders {
         } catch (RuntimeException e) {
             folder.close();
             throw e;
+        }
+    }
+
+    /**
+     * A new machine must have a certificate that {@code shortfall replace} issued for it. With a copy of the old one, its peers could
+     * not tell it from the machine that it replaces, and it would not know which of theirs have been replaced.
+     */
+    private static void requireKnownMachine(ClusterFolder cluster, VoterConfig voter) {
+        if (!cluster.config().tls() || Files.exists(cluster.highWaterFile(voter))) {
+            return;
+        }
+        Disk data = FileDisk.open(cluster.dataFolder(voter));
+        boolean hasRunHere = DataFolder.holdsData(data) && Files.exists(cluster.peerCertificatesFile(voter));
+        if (!hasRunHere && !DataFolder.precedesHighWater(data)) {
+            throw new StorageException("""
+                %1$s has not run on this machine: %2$s is missing. Nothing has been changed.
+                If this machine replaces another, run `shortfall replace %1$s NEW` where tls/ca.key is, and start %1$s from the folder NEW.
+                If %1$s is new, give it the data folder that init, reshard or seed-witnesses made for it.""".formatted(voter.name(), cluster.highWaterFile(voter)));
         }
     }
 

@@ -2,6 +2,8 @@ package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.shortfall.provision.Replacement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +46,58 @@ class DataFoldersTest {
             }
             reads.join();
             assertThat(folder.oldestRead()).isEmpty();
+        }
+    }
+
+    @Test
+    void aNewMachineStartsOnlyFromTheFolderThatReplaceMade(@TempDir Path dir) {
+        ClusterFolder copied = withTls(dir);
+        NodeConfig node = copied.config().node("a1");
+        assertThatThrownBy(() -> DataFolders.open(copied, node, false)).hasMessageContaining("shortfall replace a1");
+        assertThatThrownBy(() -> DataFolders.openAsItIs(copied, copied.config().voter("a1-w1")))
+                .hasMessageContaining("shortfall replace a1-w1");
+        assertThat(copied.dataFolder(node)).isEmptyDirectory();
+
+        try (DataFolder folder = DataFolders.open(Replacement.prepare(copied, node, dir.resolve("new")), node, false)) {
+            assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
+        }
+    }
+
+    @Test
+    void aMachineThatLosesOnlyItsDataFolderNeedsNoOperator(@TempDir Path dir) throws IOException {
+        ClusterFolder cluster = withTls(dir);
+        NodeConfig node = cluster.config().node("a1");
+        runOnce(cluster, node);
+        Files.move(cluster.dataFolder(node), dir.resolve("lost"));
+
+        try (DataFolder folder = DataFolders.open(cluster, node, false)) {
+            assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
+        }
+    }
+
+    @Test
+    void aUsedDataFolderWithNoHighWaterFileOpensOnlyWhereItsNodeHasRun(@TempDir Path dir) throws IOException {
+        ClusterFolder cluster = withTls(dir);
+        NodeConfig node = cluster.config().node("a1");
+        runOnce(cluster, node);
+        Files.delete(cluster.highWaterFile(node));
+        assertThatThrownBy(() -> DataFolders.open(cluster, node, false)).hasMessageContaining("shortfall replace a1");
+
+        Files.createFile(cluster.peerCertificatesFile(node));
+
+        DataFolders.open(cluster, node, false).close();
+    }
+
+    private static ClusterFolder withTls(Path dir) {
+        return Provisioner.create(
+                dir.resolve("cluster"),
+                Topologies.withLocalWitnesses(Topologies.local(1, Topologies.DEFAULT_BASE_PORT, true)));
+    }
+
+    private static void runOnce(ClusterFolder cluster, NodeConfig node) {
+        DataFolders.initialise(cluster, node);
+        try (DataFolder folder = DataFolders.open(cluster, node, false)) {
+            folder.recoverJournal(0, Runnable::run, _ -> {}).journal().close();
         }
     }
 

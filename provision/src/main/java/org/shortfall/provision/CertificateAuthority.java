@@ -1,5 +1,10 @@
 package org.shortfall.provision;
 
+import org.shortfall.cluster.CertificateClaims;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import java.util.function.BinaryOperator;
+import java.util.TreeMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -106,12 +111,33 @@ final class CertificateAuthority {
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign)));
     }
 
-    Credentials issue(VoterConfig node) throws GeneralSecurityException, IOException {
+    /** The replacements of a shard's machines that the folder's certificates record, by voter. The caller may change the map. */
+    static Map<String, Instant> replacementsIn(ClusterFolder folder, int shard)
+            throws IOException, GeneralSecurityException {
+        Map<String, Instant> latest = new TreeMap<>();
+        for (VoterConfig voter : folder.config().voters(shard)) {
+            if (Files.exists(folder.certificate(voter))) {
+                CertificateClaims.of(new JcaX509CertificateConverter()
+                                .getCertificate(readPem(folder.certificate(voter), X509CertificateHolder.class)))
+                        .replacements()
+                        .forEach((name, at) -> latest.merge(name, at, BinaryOperator.maxBy(Instant::compareTo)));
+            }
+        }
+        return latest;
+    }
+
+    /** @param replacements see {@link CertificateClaims} */
+    Credentials issue(VoterConfig node, Map<String, Instant> replacements)
+            throws GeneralSecurityException, IOException {
         KeyPair nodeKeys = newKeys();
-        GeneralName[] names = {
-            new GeneralName(GeneralName.dNSName, ClusterFolder.certifiedName(node)),
-            new GeneralName(IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName, node.host())
-        };
+        int hostType = IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+        GeneralName[] names = Stream.concat(
+                        Stream.of(
+                                new GeneralName(GeneralName.dNSName, ClusterFolder.certifiedName(node)),
+                                new GeneralName(hostType, node.host())),
+                        new CertificateClaims(CertificateClaims.VoterRole.of(node), replacements)
+                                .uris().stream().map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
+                .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(
                 nodeKeys,

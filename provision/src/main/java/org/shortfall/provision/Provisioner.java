@@ -1,5 +1,6 @@
 package org.shortfall.provision;
 
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,7 +26,7 @@ public final class Provisioner {
     public static ClusterFolder create(Path path, ClusterConfig config) {
         ClusterFolder folder = new ClusterFolder(path, config);
         try {
-            requireEmpty(path);
+            requireEmpty(path, "a new cluster");
             Files.createDirectories(path);
             DurableFiles.replaceSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
             writeNodeToken(folder);
@@ -100,16 +101,16 @@ public final class Provisioner {
         }
     }
 
-    private static void requireEmpty(Path path) throws IOException {
+    static void requireEmpty(Path path, String user) throws IOException {
         if (!Files.exists(path)) {
             return;
         }
         if (!Files.isDirectory(path)) {
-            throw new InvalidInputException(path + " is a file; a new cluster needs a new or empty folder");
+            throw new InvalidInputException(path + " is a file; " + user + " needs a new or empty folder");
         }
         try (Stream<Path> entries = Files.list(path)) {
             if (entries.findAny().isPresent()) {
-                throw new InvalidInputException(path + " is not empty; a new cluster needs a new or empty folder");
+                throw new InvalidInputException(path + " is not empty; " + user + " needs a new or empty folder");
             }
         }
     }
@@ -123,11 +124,12 @@ public final class Provisioner {
     private static void issue(CertificateAuthority authority, ClusterFolder folder, List<? extends VoterConfig> nodes)
             throws IOException, GeneralSecurityException {
         for (VoterConfig node : nodes) {
-            write(authority.issue(node), folder.certificate(node), folder.privateKey(node));
+            Map<String, Instant> replacements = CertificateAuthority.replacementsIn(folder, node.shard());
+            write(authority.issue(node, replacements), folder.certificate(node), folder.privateKey(node));
         }
     }
 
-    private static void write(CertificateAuthority.Credentials credentials, Path certificate, Path key)
+    static void write(CertificateAuthority.Credentials credentials, Path certificate, Path key)
             throws IOException {
         Files.createDirectories(certificate.getParent());
         DurableFiles.replace(certificate, credentials.certificatePem());

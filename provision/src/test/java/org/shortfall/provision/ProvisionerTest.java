@@ -95,7 +95,7 @@ class ProvisionerTest {
         certificate.checkValidity();
         assertThat(certificate.getSubjectAlternativeNames())
                 .map(name -> name.get(1).toString())
-                .containsExactly("a1.shortfall.internal", "10.0.0.1");
+                .containsExactly("a1.shortfall.internal", "10.0.0.1", "urn:shortfall:role:node");
         for (Path secret : List.of(folder.adminTokenFile(), folder.caKey(), folder.privateKey(a1))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
                     .isEqualTo("rw-------");

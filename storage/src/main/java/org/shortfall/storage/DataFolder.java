@@ -292,7 +292,12 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static boolean holdsData(Disk disk) {
+    /** Whether the folder was made for a new cluster, shard or witness, or is that of an {@link OldRelease}. Neither has a high-water file. */
+    public static boolean precedesHighWater(Disk disk) {
+        return disk.exists(IdentityFile.NAME) && !HighWater.wasStarted(disk) && !BackupMarker.isIn(disk);
+    }
+
+    public static boolean holdsData(Disk disk) {
         return !Segment.list(disk).isEmpty() || !SnapshotFile.list(disk).isEmpty();
     }
 

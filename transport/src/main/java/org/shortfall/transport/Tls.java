@@ -1,5 +1,7 @@
 package org.shortfall.transport;
 
+import org.shortfall.cluster.CertificateClaims;
+import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -110,6 +112,13 @@ public final class Tls {
                 certificate(folder.caCertificate()).getNotAfter().toInstant()));
     }
 
+    /** The replacements of its shard's machines that a voter's own certificate states. */
+    static Map<String, Instant> replacementsKnownTo(ClusterFolder folder, VoterConfig voter) {
+        return folder.config().tls()
+                ? CertificateClaims.of(certificate(folder.certificate(voter))).replacements()
+                : Map.of();
+    }
+
     private static SSLContext ofTheJdk(SslContextBuilder builder) {
         return ((JdkSslContext) build(builder.sslProvider(SslProvider.JDK))).context();
     }
@@ -182,11 +191,12 @@ public final class Tls {
         }
     }
 
-    /** Whether the other end's certificate was issued to the node that it claims to be, and that node has shown no renewed one. */
+    /** Whether the other end's certificate was issued to the node that it claims to be, and has been neither renewed nor replaced. */
     boolean vouchesFor(Channel channel, VoterConfig claimed, PeerCertificates seen) {
         return context == null
                 || certificateOf(channel)
                         .filter(shown -> isOf(claimed, shown))
+                        .filter(shown -> seen.admitsMachine(claimed.name(), CertificateClaims.of(shown), channel))
                         .filter(shown ->
                                 seen.admits(claimed.name(), shown.getNotBefore().toInstant(), renewed))
                         .isPresent();
@@ -200,8 +210,12 @@ public final class Tls {
         return credentialIf(channel, shown -> !isOfWitness(shown, config));
     }
 
-    /** A new shard's witness is known only by its default name. */
-    private static boolean isOfWitness(X509Certificate shown, ClusterConfig config) {
+    /** A certificate from release 0.6.0 or earlier states no role, so it is judged by the list of voters, or else by its name. */
+    static boolean isOfWitness(X509Certificate shown, ClusterConfig config) {
+        CertificateClaims.VoterRole role = CertificateClaims.of(shown).role();
+        if (role != null) {
+            return role == CertificateClaims.VoterRole.WITNESS;
+        }
         return config.witnesses().stream().anyMatch(witness -> isOf(witness, shown))
                 || (config.nodes().stream().noneMatch(node -> isOf(node, shown))
                         && shown.getSubjectX500Principal().getName().matches(".*\\d-w\\d+"));
@@ -256,7 +270,7 @@ public final class Tls {
         return List.of(certificate(folder.certificate(node)));
     }
 
-    private static X509Certificate certificate(Path path) {
+    static X509Certificate certificate(Path path) {
         try (InputStream pem = new FileInputStream(file(path))) {
             return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
         } catch (IOException | GeneralSecurityException e) {

@@ -2,6 +2,7 @@ package org.shortfall.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.shortfall.cluster.NodeConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
@@ -26,9 +27,6 @@ class NewWitnessTest {
     Path temp;
 
     @Test
-    @ExpectedToFail(
-            value = "A witness that is not yet listed is known only by its default name",
-            withExceptions = AssertionError.class)
     void aWitnessThatANodesListLacksHasNoRightsWhateverItsName() throws SSLException {
         ClusterConfig old = Topologies.local(1, 13_000, true);
         List<WitnessConfig> named = Topologies.withLocalWitnesses(old).witnesses().stream()
@@ -41,6 +39,28 @@ class NewWitnessTest {
         EmbeddedChannel accepted = handshake(folder, named.getFirst(), node);
 
         assertThat(Tls.forClientPort(folder, node).credentialOf(accepted, old)).isEqualTo(Connection.Credential.NONE);
+    }
+
+    @Test
+    void aNodeThatIsNotYetListedHasItsRightsEvenWithAWitnessesName() throws SSLException {
+        ClusterConfig old = Topologies.local(1, 13_000, true);
+        ClusterFolder folder = Provisioner.create(temp, old);
+        NodeConfig unlisted = new NodeConfig("a2-w1", "a", 1, "127.0.0.1", 13_050, 13_051, 13_052, 13_053, null);
+        Provisioner.addNodes(folder, List.of(unlisted));
+
+        EmbeddedChannel accepted = handshake(folder, unlisted, old.node("a1"));
+
+        assertThat(Tls.forClientPort(folder, old.node("a1")).credentialOf(accepted, old))
+                .isEqualTo(Connection.Credential.PRESENT);
+    }
+
+    @Test
+    void certificatesThatStateNoRoleKeepTheirRights() {
+        ClusterConfig config = Topologies.local(1, 13_000, true);
+        Path released = Path.of("src/test/resources/issued-by-0.6.0");
+
+        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1.crt")), config)).isFalse();
+        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1-w1.crt")), config)).isTrue();
     }
 
     private static EmbeddedChannel handshake(ClusterFolder folder, VoterConfig from, VoterConfig to)

@@ -3,6 +3,7 @@ package org.shortfall.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.shortfall.provision.Replacement;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -291,6 +292,57 @@ class PeerMeshTest {
         replaced.send(0, new byte[1]);
         replaced.lost.take();
         assertThat(a.messages.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aReplacedMachineIsRefusedForGoodOnceItsReplacementHasBeenSeen() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        ClusterFolder old = replace(folder, "a1", "old");
+        ClusterFolder replacement = replace(folder, "a1", "new");
+        NodeConfig a1 = folder.config().node("a1");
+        Hello hello = new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0);
+        Member before = new Member(folder, "c1", true);
+        assertThat(answer(old, a1, hello)).isEqualTo("admitted");
+        assertThat(answer(replacement, a1, hello)).isEqualTo("admitted");
+        before.mesh.close();
+        before.loop.close();
+        members.remove(before);
+
+        new Member(folder, "c1", true);
+
+        assertThat(answer(old, a1, hello)).contains("has been replaced");
+        assertThat(answer(replacement, a1, hello)).isEqualTo("admitted");
+    }
+
+    @Test
+    void aNewMachineRefusesOneThatWasReplacedBeforeItWasInstalled() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        ClusterFolder old = replace(folder, "a1", "old");
+        replace(folder, "a1", "new");
+
+        new Member(replace(folder, "c1", "new c"), "c1", true);
+
+        assertThat(answer(old, folder.config().node("a1"), new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0)))
+                .contains("has been replaced");
+    }
+
+    @Test
+    void aNodeDropsAReplacedMachineWhenAnotherPeersCertificateTellsOfIt() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        Member old = new Member(replace(folder, "a1", "old"), "a1", true);
+        Member c = new Member(folder, "c1", true);
+        old.writable.take();
+        old.send(2, new byte[1]);
+        c.messages.take();
+
+        replace(folder, "a1", "new");
+        new Member(replace(folder, "b1", "new b"), "b1", true);
+
+        assertThat(c.lost.take()).isZero();
+    }
+
+    private ClusterFolder replace(ClusterFolder folder, String name, String machine) {
+        return Replacement.prepare(folder, folder.config().node(name), temp.resolve(machine));
     }
 
     @Test
