@@ -1,4 +1,4 @@
-# Site a, with one pod for each shard. For another site, replace shortfall-a throughout. See docs/containers.md.
+# Site a, with one pod for each shard. For another site, replace shortfall-a throughout, and give it a zone of its own. See docs/containers.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -29,6 +29,18 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: shortfall, app.kubernetes.io/instance: shortfall-a}
     spec:
+      # Name this site's zone. Kubernetes rejects the placeholder, which is not a valid label value.
+      nodeSelector:
+        topology.kubernetes.io/zone: <zone of site a>
+      # If two sites are given one zone, their pods stay pending. A saved fill would otherwise have both copies there.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: shortfall}
+                matchExpressions:
+                  - {key: app.kubernetes.io/instance, operator: NotIn, values: [shortfall-a]}
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 30
       securityContext:

@@ -1,8 +1,8 @@
 package org.shortfall.gateway;
 
-import java.net.ConnectException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

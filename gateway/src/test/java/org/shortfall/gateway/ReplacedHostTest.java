@@ -2,7 +2,6 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.shortfall.model.Version;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,14 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.ClientOptions;
-import org.shortfall.client.Consistency;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Version;
 import org.shortfall.node.Node;
-import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Replacement;
 import org.shortfall.provision.Topologies;

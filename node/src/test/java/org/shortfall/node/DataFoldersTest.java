@@ -1,9 +1,8 @@
 package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.shortfall.provision.Replacement;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Replacement;
 import org.shortfall.provision.Topologies;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Origin;

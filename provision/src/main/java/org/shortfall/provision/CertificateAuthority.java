@@ -1,10 +1,5 @@
 package org.shortfall.provision;
 
-import org.shortfall.cluster.CertificateClaims;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import java.util.function.BinaryOperator;
-import java.util.TreeMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -20,7 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -33,6 +31,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -42,6 +41,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.shortfall.cluster.CertificateClaims;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.model.InvalidInputException;
@@ -136,7 +136,8 @@ final class CertificateAuthority {
                                 new GeneralName(GeneralName.dNSName, ClusterFolder.certifiedName(node)),
                                 new GeneralName(hostType, node.host())),
                         new CertificateClaims(CertificateClaims.VoterRole.of(node), replacements)
-                                .uris().stream().map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
+                                .uris().stream()
+                                        .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri)))
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(

@@ -1,6 +1,5 @@
 package org.shortfall.provision;
 
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
@@ -129,8 +129,7 @@ public final class Provisioner {
         }
     }
 
-    static void write(CertificateAuthority.Credentials credentials, Path certificate, Path key)
-            throws IOException {
+    static void write(CertificateAuthority.Credentials credentials, Path certificate, Path key) throws IOException {
         Files.createDirectories(certificate.getParent());
         DurableFiles.replace(certificate, credentials.certificatePem());
         DurableFiles.replaceSecret(key, credentials.keyPem());

@@ -59,7 +59,8 @@ class ReplacementTest {
 
         ClusterFolder second = replace("a1", Instant.now());
 
-        assertThat(claims(second, "a1").replacedAt("a1")).isAfter(claims(first, "a1").replacedAt("a1"));
+        assertThat(claims(second, "a1").replacedAt("a1"))
+                .isAfter(claims(first, "a1").replacedAt("a1"));
     }
 
     @Test
@@ -85,7 +86,8 @@ class ReplacementTest {
     }
 
     private static CertificateClaims claims(ClusterFolder folder, String name) throws Exception {
-        try (InputStream pem = Files.newInputStream(folder.certificate(folder.config().voter(name)))) {
+        try (InputStream pem =
+                Files.newInputStream(folder.certificate(folder.config().voter(name)))) {
             return CertificateClaims.of(
                     (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
         }

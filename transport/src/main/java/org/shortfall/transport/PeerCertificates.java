@@ -1,8 +1,5 @@
 package org.shortfall.transport;
 
-import org.shortfall.cluster.CertificateClaims;
-import java.util.function.BinaryOperator;
-import java.util.HashMap;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,10 +7,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.shortfall.cluster.CertificateClaims;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.DurableFiles;
 import org.shortfall.cluster.VoterConfig;
@@ -35,6 +35,7 @@ final class PeerCertificates {
 
     /** The date of each peer's newest certificate, under its name, and that of its machine's replacement, under {@link #keyOf}. */
     private final Map<String, Instant> newest = new ConcurrentSkipListMap<>();
+
     private volatile CompletableFuture<?> saving = CompletableFuture.completedFuture(true);
 
     PeerCertificates(ClusterFolder folder, VoterConfig self) {
@@ -53,7 +54,8 @@ final class PeerCertificates {
                     file,
                     e.toString());
         }
-        Tls.replacementsKnownTo(folder, self).forEach((peer, at) -> newest.merge(keyOf(peer), at, BinaryOperator.maxBy(Instant::compareTo)));
+        Tls.replacementsKnownTo(folder, self)
+                .forEach((peer, at) -> newest.merge(keyOf(peer), at, BinaryOperator.maxBy(Instant::compareTo)));
     }
 
     /**

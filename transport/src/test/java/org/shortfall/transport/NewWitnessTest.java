@@ -2,7 +2,6 @@ package org.shortfall.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.shortfall.cluster.NodeConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
@@ -14,9 +13,9 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.cluster.WitnessConfig;
 import org.shortfall.provision.Provisioner;
@@ -59,8 +58,10 @@ class NewWitnessTest {
         ClusterConfig config = Topologies.local(1, 13_000, true);
         Path released = Path.of("src/test/resources/issued-by-0.6.0");
 
-        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1.crt")), config)).isFalse();
-        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1-w1.crt")), config)).isTrue();
+        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1.crt")), config))
+                .isFalse();
+        assertThat(Tls.isOfWitness(Tls.certificate(released.resolve("a1-w1.crt")), config))
+                .isTrue();
     }
 
     private static EmbeddedChannel handshake(ClusterFolder folder, VoterConfig from, VoterConfig to)

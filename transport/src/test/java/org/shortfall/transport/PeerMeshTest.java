@@ -3,7 +3,6 @@ package org.shortfall.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.shortfall.provision.Replacement;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -36,6 +35,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
 import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Replacement;
 import org.shortfall.provision.Topologies;
 
 @Tag("network")
@@ -322,7 +322,10 @@ class PeerMeshTest {
 
         new Member(replace(folder, "c1", "new c"), "c1", true);
 
-        assertThat(answer(old, folder.config().node("a1"), new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0)))
+        assertThat(answer(
+                        old,
+                        folder.config().node("a1"),
+                        new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0)))
                 .contains("has been replaced");
     }
 
