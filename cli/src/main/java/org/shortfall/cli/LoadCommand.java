@@ -274,7 +274,7 @@ final class LoadCommand extends Subcommand {
         try (RowProgress progress = new RowProgress("Loading", check.rows())) {
             Upload upload = new Upload(paceFor(cluster), progress);
             setCutOffs(cluster, file, check);
-            cluster.submitAll(check.unknownTimes()).join();
+            cluster.submitAll(check.prefaces()).join();
             sendClaims(cluster, check);
             if (kind == RowKind.POSITIONS) {
                 boolean isAtOnce = check.parts().size() == 1 && LoadNotices.fitOneBatch(check.rows());

@@ -225,6 +225,7 @@ final class Batcher {
                 id.side().signed(execution.exactSize().millionths()),
                 execution.price(),
                 execution.timeNs());
+        batch.executions().setDateInferred(batch.size() - 1, execution.dateInferred());
         batch.executions().execIds().add(id.execId());
         batch.executions().orders().add(order);
     }
@@ -244,6 +245,7 @@ final class Batcher {
         long timeNs = rows.timesNs[row];
         if (rows.isExecution(row)) {
             batch.addExecution(source, sequence, account, rows.side(row), book, instrument, millionths, price, timeNs);
+            batch.executions().setDateInferred(batch.size() - 1, rows.inferredDates.get(row));
             batch.executions().execIds().add(rows.execIds, row);
             batch.executions().orders().add(rows.orders, row);
             batch.executions().details().copy(batch.size() - 1, rows.details(), row);

@@ -12,6 +12,7 @@ import org.shortfall.model.SpanPart;
 import org.shortfall.model.Token;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
+import org.shortfall.protocol.ExecutionColumns;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
@@ -72,6 +73,7 @@ final class SubmitCall extends Call {
             for (NameSpace space : postings.type().spaces()) {
                 link.introduce(space, postings.size(), row -> postings.ref(space, row));
             }
+            postings.executions().fitTo(link.readsUpTo());
         }
         copies++;
         lastSent = link.readsUpTo() != Version.CURRENT && body instanceof Records records
@@ -88,6 +90,11 @@ final class SubmitCall extends Call {
 
     @Override
     Optional<Version> olderVersionShownBy(Failure failure) {
+        // A node of version 7 reads the mark of an inferred trade date as a sale, and so rejects a purchase that has
+        // it.
+        if (lastSent instanceof Postings && failure.message().equals(ExecutionColumns.WRONG_SIGN)) {
+            return Optional.of(Version.V7);
+        }
         return failure.message().startsWith(Smile.MALFORMED) && lastSent instanceof Records records
                 ? records.neededVersion().previousAmongPeers()
                 : Optional.empty();

@@ -3,6 +3,7 @@ package org.shortfall.client;
 import java.time.LocalDate;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,6 +46,7 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
     long[] millionths;
     long[] prices;
     long[] timesNs;
+    final BitSet inferredDates = new BitSet();
     private final FillDetails details = new FillDetails();
     private @Nullable Token catalogue;
     private long batchName;
@@ -106,14 +108,24 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
 
     /** Makes the execution that was added last an {@link OrderFill}. */
     public void setOrder(Utf8 order) {
-        if (sealed || size == 0 || !isExecution(size - 1)) {
-            throw new IllegalStateException("no execution has just been added");
-        }
+        requireLastIsExecution();
         Utf8Names.check("order", order);
         if (order.length() > OrderFill.MAX_ORDER_LENGTH) {
             OrderFill.requireOrder(Utf8Names.decode("order", order));
         }
         orders.replaceLast(order.bytes(), order.from(), order.length());
+    }
+
+    /** Sets {@link Execution#dateInferred} for the execution that was added last. */
+    public void setDateInferred() {
+        requireLastIsExecution();
+        inferredDates.set(size - 1);
+    }
+
+    private void requireLastIsExecution() {
+        if (sealed || size == 0 || !isExecution(size - 1)) {
+            throw new IllegalStateException("no execution has just been added");
+        }
     }
 
     /** For the FIX gateway: the rows' TradeIDs and charges. They are sent with the list, but {@link #get} leaves them out. */
@@ -162,8 +174,14 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
         }
         ExecutionId id = new ExecutionId(
                 sources[row], LocalDate.ofEpochDay(sequences[row]), execIds.get(row), accounts.get(row), side(row));
-        Execution execution =
-                new Execution(id, books[row], instruments.get(row), quantity.abs(), prices[row], timesNs[row]);
+        Execution execution = new Execution(
+                id,
+                books[row],
+                instruments.get(row),
+                quantity.abs(),
+                prices[row],
+                timesNs[row],
+                inferredDates.get(row));
         return orders.length(row) == 0 ? execution : new OrderFill(execution, orders.get(row));
     }
 

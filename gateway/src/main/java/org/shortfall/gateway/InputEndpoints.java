@@ -135,26 +135,26 @@ record InputEndpoints(
 
     private CompletableFuture<HttpReply> readAndSend(InputClients clients, HttpCall call, RowKind kind, byte[] bytes) {
         UnaryOperator<JsonRow> named = options.resolver(kind);
-        Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
+        Set<Input> prefaces = new LinkedHashSet<>();
         List<Input> inputs = JsonBody.read(
                 bytes,
                 call.room,
                 call.agreedNs(),
                 body -> body.rows(kind.columns(), row -> {
                     Input input = kind.read(named.apply(row));
-                    row.unknownTime(input).ifPresent(unknownTimes::add);
+                    row.prefaces(input).forEach(prefaces::add);
                     return input;
                 }));
-        if (unknownTimes.isEmpty()) {
+        if (prefaces.isEmpty()) {
             return submit(clients, call, inputs);
         }
         require(call.holder().refusalOf(inputs));
-        // A row must never be booked without its flag, so the flags are saved first.
+        // A row must never be booked without its preface, so those are saved first.
         ListChecks.requireSendable(inputs);
         requireRoom(inputs);
         return reply(
                 call,
-                send(clients, call, List.copyOf(unknownTimes))
+                send(clients, call, List.copyOf(prefaces))
                         .thenComposeAsync(_ -> sendRest(clients, call, inputs), Gateway.WORKERS));
     }
 
@@ -174,7 +174,7 @@ record InputEndpoints(
                     call,
                     body -> body.rows(fields, row -> {
                         if (row.has(AS_OF)) {
-                            CutOff cutOff = CutOff.ofOpening(row.name("account"), row.timeNs(AS_OF), kind);
+                            CutOff cutOff = CutOff.ofOpening(row.name("account"), row.cutOffNs(AS_OF), kind);
                             if (!cutOffs.computeIfAbsent(cutOff.account(), _ -> cutOff)
                                     .equals(cutOff)) {
                                 throw new InvalidInputException(

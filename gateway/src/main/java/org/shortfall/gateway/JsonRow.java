@@ -4,14 +4,22 @@ import com.ethlo.time.ITU;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Times;
+import org.shortfall.model.TradeDays;
 import org.shortfall.model.Validator;
 import org.shortfall.model.rows.Fields;
 
@@ -70,6 +78,37 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
         return required(column).contains(":") ? timeNs(column) : Fields.super.timeNsOrNoon(column);
     }
 
+    @Override
+    public long timeNsOrStart(String column) {
+        OffsetDateTime start = startOfDateOrNull(column);
+        return start == null ? timeNs(column) : Times.toNs(start.toInstant());
+    }
+
+    @Override
+    public @Nullable LocalDate wholeDateOrNull(String column) {
+        OffsetDateTime time = Objects.requireNonNullElseGet(
+                startOfDateOrNull(column), () -> parseOffsetTime(column, required(column)));
+        return time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : null;
+    }
+
+    /** A date alone means its end. */
+    long cutOffNs(String column) {
+        OffsetDateTime start = startOfDateOrNull(column);
+        return start == null ? timeNs(column) : Times.toNs(TradeDays.cutOffOf(start.toLocalDate(), start.getOffset()));
+    }
+
+    /** Null if the column holds a time. A date is in UTC unless an offset follows it, as in 2027-03-19-04:00. */
+    private @Nullable OffsetDateTime startOfDateOrNull(String column) {
+        try {
+            TemporalAccessor date = DateTimeFormatter.ISO_DATE.parse(required(column));
+            return LocalDate.from(date)
+                    .atStartOfDay()
+                    .atOffset(Objects.requireNonNullElse(date.query(TemporalQueries.offset()), ZoneOffset.UTC));
+        } catch (DateTimeParseException _) {
+            return null;
+        }
+    }
+
     static LocalDate parseDate(String column, String text) {
         try {
             return LocalDate.parse(text);
@@ -94,10 +133,13 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
     }
 
     static long parseTime(String column, String text) {
+        return Times.toNs(parseOffsetTime(column, text).toInstant());
+    }
+
+    private static OffsetDateTime parseOffsetTime(String column, String text) {
         try {
             // RFC 3339 gives -00:00 to a time in UTC whose local offset is not known, which the parser refuses.
-            return Times.toNs(ITU.parseDateTime(text.endsWith("-00:00") ? text.replace("-00:00", "Z") : text)
-                    .toInstant());
+            return ITU.parseDateTime(text.endsWith("-00:00") ? text.replace("-00:00", "Z") : text);
         } catch (DateTimeException e) {
             throw new InvalidInputException(
                     column + " '" + text + "' is not an RFC 3339 time such as 2027-03-19T14:30:00.25Z");

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.shortfall.client.ClusterDirectory;
 import org.shortfall.client.TradeColumns;
 import org.shortfall.model.naming.Directory;
@@ -29,11 +28,8 @@ record OptionNames(ClusterDirectory directory) {
             if (!isUnknown(name)) {
                 return row;
             }
-            long timeNs = Stream.of("time", "as_of")
-                    .filter(row::has)
-                    .findFirst()
-                    .map(row::timeNs)
-                    .orElse(Long.MAX_VALUE);
+            long timeNs =
+                    row.has("time") ? row.timeNs("time") : row.has("as_of") ? row.cutOffNs("as_of") : Long.MAX_VALUE;
             Directory all = directory.asOf(cameNs);
             OsiNames.requireOneMeaning(kind, row, all, names -> OsiNames.resolve(name, names));
             Directory then = Objects.requireNonNullElseGet(OsiNames.ofItsTime(kind, row, all), () -> all.at(timeNs));

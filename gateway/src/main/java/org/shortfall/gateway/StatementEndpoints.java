@@ -147,7 +147,7 @@ record StatementEndpoints(
                 JsonBody.read(call, body -> body.object(FIELDS, Map.of("positions", readPositions, "cash", readCash)));
         Statement statement = haveBooks.contains(true) ? Statement.withBooks() : Statement.withoutBooks();
         // The cut-off may come after the rows, and decides what their symbols mean.
-        long cutOffNs = fields.timeNsOrNow("as_of");
+        long cutOffNs = fields.has("as_of") ? fields.cutOffNs("as_of") : fields.nowNs();
         UnaryOperator<String> named = options.resolverAt(cutOffNs);
         positions.forEach(row -> statement.add(new OpeningPosition(
                 row.account(), row.book(), named.apply(row.instrument()), row.exactQuantity(), row.price())));

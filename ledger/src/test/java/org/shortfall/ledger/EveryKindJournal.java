@@ -5,6 +5,7 @@ import static org.shortfall.model.Decimals.ONE;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.ActionDate;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
@@ -257,6 +259,8 @@ final class EveryKindJournal {
             case DISPUTED_ACTION ->
                 new DisputedAction(
                         pick(STOCKS), DisputedAction.Sort.SPLIT, random.nextInt(3) + ":7", random.nextBoolean());
+            case ACTION_DATE ->
+                ActionDate.of(pick(STOCKS), LocalDate.ofEpochDay(1 + random.nextInt(3)), ZoneOffset.UTC);
             case TERMS_DOUBT -> new TermsDoubt(pick(STOCKS), random.nextBoolean() ? "" : "long_rate", false);
             case DIVIDEND ->
                 new Dividend(

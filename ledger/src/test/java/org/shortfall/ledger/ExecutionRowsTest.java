@@ -2,6 +2,7 @@ package org.shortfall.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Executions.columns;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
@@ -68,27 +69,6 @@ class ExecutionRowsTest {
                 new SettledRange("one", 0, 0),
                 new SettledRange("two", 0, 0),
                 new Execution(new ExecutionId("one", DAY, "first", "LATE", Side.BUY), "", "NEW", 1, 10 * ONE, 0));
-    }
-
-    private static Postings columns(List<? extends Input> inputs) {
-        Postings batch = new Postings(Postings.Type.EXECUTIONS, 0);
-        for (Input input : inputs) {
-            Execution execution = input instanceof OrderFill fill ? fill.execution() : (Execution) input;
-            ExecutionId id = execution.id();
-            batch.addExecution(
-                    batch.addLiteral(id.source()),
-                    id.tradeDate().toEpochDay(),
-                    batch.addLiteral(id.account()),
-                    id.side(),
-                    batch.addLiteral(execution.book()),
-                    batch.addLiteral(execution.instrument()),
-                    execution.exactQuantity().millionths(),
-                    execution.price(),
-                    execution.timeNs());
-            batch.executions().execIds().add(id.execId());
-            batch.executions().orders().add(input instanceof OrderFill fill ? fill.order() : "");
-        }
-        return batch;
     }
 
     private static Execution buy(String execId) {

@@ -32,7 +32,8 @@ public sealed interface Input {
 
     /** Goes to every shard, and has succeeded once all have it. */
     sealed interface ForEveryShard extends Input
-            permits Alias,
+            permits ActionDate,
+                    Alias,
                     CloseSource,
                     DisputedAction,
                     TermsDoubt,

@@ -6,6 +6,7 @@ import static org.shortfall.model.Version.V3;
 import static org.shortfall.model.Version.V4;
 import static org.shortfall.model.Version.V5;
 import static org.shortfall.model.Version.V6;
+import static org.shortfall.model.Version.V8;
 
 import java.util.Arrays;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 public enum InputKind {
     ACCOUNT("Account", Account.class, V1, Role.ADMIN),
     ACCOUNT_CHANGE("account-change", AccountChange.class, V2, Role.ADMIN),
+    ACTION_DATE("action-date", ActionDate.class, V8, Role.ADMIN),
     ALIAS("alias", Alias.class, V2, Role.ADMIN),
     BOOKING("booking", Booking.class, V4, Role.ADMIN),
     CASH_MOVEMENT("CashMovement", CashMovement.class, V1, Role.FILLS),

@@ -41,6 +41,7 @@ sealed interface InputReach {
             case Tick it -> new Price(it.instrument());
             case Account _,
                     AccountChange _,
+                    ActionDate _,
                     Alias _,
                     Booking _,
                     CorrectionSent _,

@@ -2,21 +2,31 @@ package org.shortfall.protocol;
 
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.OrderFill;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Side;
+import org.shortfall.model.Version;
 
 /** What {@link Postings} of executions have in place of sequence numbers. */
 public final class ExecutionColumns {
+    public static final String WRONG_SIGN = "a quantity's sign is not that of its side";
+
     /** A client's batches are each encoded about once, so the thread keeps the working space. */
     private static final ThreadLocal<TextCodec> CODECS = ThreadLocal.withInitial(TextCodec::new);
+
+    // The bits of a row's flags.
+    private static final long SELL = 1;
+    private static final long DATE_INFERRED = 2;
 
     private final Texts execIds;
     private final Texts orders;
     private long[] tradeDays;
-    private long[] sells;
+    private long[] flags;
     private final FillDetails details = new FillDetails();
     private long cataloguePosition;
     private long batchName;
@@ -25,7 +35,7 @@ public final class ExecutionColumns {
         execIds = new Texts(capacity);
         orders = new Texts(capacity);
         tradeDays = new long[capacity];
-        sells = new long[capacity];
+        flags = new long[capacity];
     }
 
     /** Whoever adds a row to the postings adds its text here. */
@@ -87,7 +97,23 @@ public final class ExecutionColumns {
     }
 
     public boolean isSell(int row) {
-        return sells[row] != 0;
+        return (flags[row] & SELL) != 0;
+    }
+
+    /** See {@link Execution#dateInferred}. */
+    public boolean isDateInferred(int row) {
+        return (flags[row] & DATE_INFERRED) != 0;
+    }
+
+    public void setDateInferred(int row, boolean isInferred) {
+        flags[row] = (flags[row] & SELL) | (isInferred ? DATE_INFERRED : 0);
+    }
+
+    /** Leaves out what a node or a journal of this version can't read, and has no use for. */
+    public void fitTo(Version version) {
+        if (!version.has(RuleChange.TRADES_GO_BY_THEIR_DATES)) {
+            IntStream.range(0, execIds.size()).forEach(row -> setDateInferred(row, false));
+        }
     }
 
     public ExecutionId id(int row, String source, String account) {
@@ -102,7 +128,7 @@ public final class ExecutionColumns {
     void set(int row, long tradeDay, Side side) {
         makeRoom(row + 1);
         tradeDays[row] = tradeDay;
-        sells[row] = side == Side.SELL ? 1 : 0;
+        flags[row] = side == Side.SELL ? SELL : 0;
     }
 
     void clear() {
@@ -116,7 +142,7 @@ public final class ExecutionColumns {
     void write(Postings postings, ByteWriter out) {
         int[] earlier = postings.earlierRows.of(postings);
         TextCodec codec = CODECS.get();
-        codec.write(execIds, earlier, out.column(tradeDays, postings.size).column(sells, postings.size));
+        codec.write(execIds, earlier, out.column(tradeDays, postings.size).column(flags, postings.size));
         out.bool(!orders.isBlank());
         if (!orders.isBlank()) {
             codec.write(orders, earlier, out);
@@ -135,7 +161,7 @@ public final class ExecutionColumns {
         TextCodec codec = CODECS.get();
         makeRoom(rows);
         in.column(tradeDays, rows);
-        in.column(sells, rows);
+        in.column(flags, rows);
         codec.read(execIds, rows, earlier, Limits.MAX_NAME_LENGTH, in);
         if (in.bool()) {
             codec.read(orders, rows, earlier, OrderFill.MAX_ORDER_LENGTH, in);
@@ -156,7 +182,7 @@ public final class ExecutionColumns {
                 throw new InvalidInputException("exec_id is empty");
             }
             if (isSell(row) ? postings.quantities[row] > 0 : postings.quantities[row] < 0) {
-                throw new InvalidInputException("a quantity's sign is not that of its side");
+                throw new InvalidInputException(WRONG_SIGN);
             }
         }
     }
@@ -164,7 +190,7 @@ public final class ExecutionColumns {
     private void makeRoom(int rows) {
         if (rows > tradeDays.length) {
             tradeDays = Arrays.copyOf(tradeDays, Math.max(rows, 2 * tradeDays.length));
-            sells = Arrays.copyOf(sells, tradeDays.length);
+            flags = Arrays.copyOf(flags, tradeDays.length);
         }
     }
 }

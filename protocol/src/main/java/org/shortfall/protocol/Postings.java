@@ -265,6 +265,7 @@ public final class Postings implements Body {
             some.priced.set(copy, priced.get(row));
             if (type == Type.EXECUTIONS) {
                 some.executions.set(copy, executions.tradeDay(row), executions.isSell(row) ? Side.SELL : Side.BUY);
+                some.executions.setDateInferred(copy, executions.isDateInferred(row));
                 some.executions.execIds().add(executions.execIds(), row);
                 some.executions.orders().add(executions.orders(), row);
                 some.executions.details().copy(copy, executions.details(), row);

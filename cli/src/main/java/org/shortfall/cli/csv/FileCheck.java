@@ -23,7 +23,6 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.StatedTerms;
-import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 
@@ -43,7 +42,7 @@ public final class FileCheck {
     private final int keyPasses;
     private final Set<String> holders = ConcurrentHashMap.newKeySet();
     private final Set<String> completed = ConcurrentHashMap.newKeySet();
-    private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
+    private final Set<Input> prefaces = ConcurrentHashMap.newKeySet();
 
     /** Those that make one claim for one account and instrument are kept together, by their trades. */
     private final Map<List<String>, NavigableSet<StatedTerms>> statedTerms = new ConcurrentHashMap<>();
@@ -127,8 +126,8 @@ public final class FileCheck {
     }
 
     /** What to send ahead of the file's rows that have no time. */
-    public List<UnknownTime> unknownTimes() {
-        return List.copyOf(unknownTimes);
+    public List<Input> prefaces() {
+        return List.copyOf(prefaces);
     }
 
     /** What to send ahead of the rows that state a kind, a currency, a multiplier or a value for an instrument that is not defined yet. */
@@ -248,7 +247,7 @@ public final class FileCheck {
             if (input instanceof Input.ForAccount own && row.completesOpening()) {
                 completed.add(own.account());
             }
-            row.unknownTime(input).ifPresent(unknownTimes::add);
+            row.prefaces(input).forEach(prefaces::add);
             for (StatedTerms stated :
                     row instanceof QualifiedRow qualified ? qualified.statedTerms(input) : List.<StatedTerms>of()) {
                 statedTerms

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -27,6 +28,8 @@ import org.shortfall.model.Side;
 import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Times;
+import org.shortfall.model.TradeDays;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
@@ -393,6 +396,21 @@ final class QualifiedRow implements Fields {
         return cell.time() == null
                 ? Times.noonNs(cell.day(), row.dates().zoneOfDay(cell))
                 : row.dates().timeNs(cell);
+    }
+
+    @Override
+    public @Nullable LocalDate wholeDateOrNull(String column) {
+        Written cell = row.dates().asLocalMidnight(row.dates().read(column, row.cell(column)));
+        return cell.time() == null || cell.isMidnight() ? cell.day() : null;
+    }
+
+    /** A numbered fill has no field for its trade date, so a cut-off between its time and the start of that date is in doubt. */
+    @Override
+    public Optional<UnknownTime> unknownTime(Input input) {
+        long startNs = input instanceof Fill ? time().startOfStatedDateNs() : 0;
+        return input instanceof Fill fill && fill.timeNs() < startNs && time().hasTimeOfDay()
+                ? Optional.of(new UnknownTime(fill.account(), TradeDays.nextDateCutOffNs(fill.timeNs()), startNs))
+                : Fields.super.unknownTime(input);
     }
 
     private @Nullable Kind kindTraded() {

@@ -111,6 +111,12 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
                 : Times.toNs(written.day().atStartOfDay(zone()).toInstant());
     }
 
+    /** Zero unless the row has a date beside its time. */
+    long startOfStatedDateNs() {
+        Written date = row.has("time") ? dateIn(row, DATE) : null;
+        return date == null || date.time() != null ? 0 : row.dates().startNs(date);
+    }
+
     ZoneId zone() {
         return written == null ? ZoneOffset.UTC : row.dates().zoneOfDay(written);
     }

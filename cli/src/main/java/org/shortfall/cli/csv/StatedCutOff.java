@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Times;
+import org.shortfall.model.TradeDays;
 
 /**
  * What a file or an option says of a statement's cut-off.
@@ -42,7 +43,7 @@ public record StatedCutOff(String by, String text, Form form, long startNs, long
             return new StatedCutOff(by, cell.text(), isGiven ? Form.GIVEN_TIME : Form.TIME, timeNs, timeNs);
         }
         Form form = cell.isMidnight() ? Form.MIDNIGHT : isGiven ? Form.GIVEN_DATE : Form.DATE;
-        long endNs = dates.startNs(cell.on(cell.day().plusDays(1))) - 1;
+        long endNs = Times.toNs(TradeDays.cutOffOf(cell.day(), dates.zoneOfDay(cell)));
         return new StatedCutOff(by, cell.text(), form, dates.startNs(cell), endNs);
     }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.ActionDate;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
@@ -38,6 +39,7 @@ import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.RowKind;
@@ -111,8 +113,32 @@ class UnclearFilesTest {
                                 UnclearFilesTest::time)))
                 .containsOnly("2027-01-05T21:00:00Z");
         assertThat(FileCheck.of(file(RowKind.FILLS, FILL + ",time~oms,1,A,ELM,1,50,2027-01-05"), DEFINED, _ -> {})
-                        .unknownTimes())
+                        .prefaces())
                 .hasSize(1);
+    }
+
+    @Test
+    void anActionThatIsGivenAsADateSaysSoAheadOfItself() {
+        ZoneId zone = ZoneId.of("America/New_York");
+        spelling = new Spelling(null, null, zone, null, null, null, false, false, false);
+        String dividends = "source,sequence,instrument,amount,ex_time~v,1,ELM,1,2027-01-05~v,2,ELM,1,2027-01-04 09:30";
+
+        assertThat(FileCheck.of(file(RowKind.DIVIDENDS, dividends), DEFINED, _ -> {})
+                        .prefaces())
+                .containsExactly(ActionDate.of("ELM", LocalDate.of(2027, 1, 5), zone));
+    }
+
+    @Test
+    void aNumberedFillFromTheEveningBeforeItsDatePutsThatMidnightInDoubt() {
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, null, false, false, false);
+        String fills = FILL
+                + ",time,date~oms,1,A,ELM,1,50,2027-01-04 21:30,2027-01-05~oms,2,A,ELM,1,50,2027-01-05 10:00,2027-01-05";
+
+        assertThat(FileCheck.of(file(RowKind.FILLS, fills), DEFINED, _ -> {}).prefaces())
+                .containsExactly(new UnknownTime(
+                        "A",
+                        Times.toNs(Instant.parse("2027-01-05T02:45:00Z")) - 1,
+                        Times.toNs(Instant.parse("2027-01-05T05:00:00Z"))));
     }
 
     @ParameterizedTest

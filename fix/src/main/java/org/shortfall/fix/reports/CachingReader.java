@@ -199,6 +199,9 @@ final class CachingReader {
             return false;
         }
         columns.setOrder(order);
+        if (!fields.has(SplitReport.DATE)) {
+            columns.setDateInferred();
+        }
         if (hasDetails) {
             addDetails(fields, form, columns.size() - 1, columns.details());
         }

@@ -61,7 +61,8 @@ record Legs(Heading heading, Securities securities) {
                     name,
                     Quantity.of("a leg's quantity", size(leg)),
                     priceOf(leg, name),
-                    heading.tradeTimeNs()));
+                    heading.tradeTimeNs(),
+                    !heading.isDated()));
         }
         long places = fills.stream().map(Execution::instrument).distinct().count();
         if (places == 1

@@ -42,7 +42,13 @@ record Namesakes(Sightings sightings) {
                 ? traded
                 : new Notice.Traded(
                         new Execution(
-                                given, fill.book(), fill.instrument(), fill.exactSize(), fill.price(), fill.timeNs()),
+                                given,
+                                fill.book(),
+                                fill.instrument(),
+                                fill.exactSize(),
+                                fill.price(),
+                                fill.timeNs(),
+                                fill.dateInferred()),
                         traded.order(),
                         traded.isLeg(),
                         null);

@@ -79,6 +79,9 @@ record PlainFill(Execution execution, String order, String tradeId, List<Charge>
             return false;
         }
         int row = rows.size() - 1;
+        if (execution.dateInferred()) {
+            rows.setDateInferred();
+        }
         if (!order.isEmpty()) {
             rows.setOrder(Utf8.of(order));
         }

@@ -254,7 +254,7 @@ final class ReportReader {
                     needsItsTrade || needsTradesTime);
         }
         return new Notice.Traded(
-                new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs()),
+                new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs(), !heading.isDated()),
                 heading.order(),
                 heading.multiLegType().equals("2"),
                 heading.capture());
@@ -282,7 +282,8 @@ final class ReportReader {
             throw new InvalidInputException("it states an order's charges, and " + Field.ORDER_ID + " is missing");
         }
         return new Notice.OrderTotal(
-                OrderSummary.ofTotal(heading.id(Side.BUY), heading.order(), heading.tradeTimeNs()),
+                OrderSummary.ofTotal(heading.id(Side.BUY), heading.order(), heading.tradeTimeNs())
+                        .withDateInferred(!heading.isDated()),
                 heading.order(),
                 heading.figures().ofOrder());
     }
@@ -308,7 +309,7 @@ final class ReportReader {
         ExecutionId id = heading.id(Side.BUY);
         long timeNs = heading.tradeTimeNs();
         // It refuses an ExecID that leaves no room for a leg's number.
-        List<Execution> itself = List.of(OrderSummary.ofSpread(id, timeNs));
+        List<Execution> itself = List.of(OrderSummary.ofSpread(id, timeNs).withDateInferred(!heading.isDated()));
         try {
             return new Notice.Spread(
                     id,

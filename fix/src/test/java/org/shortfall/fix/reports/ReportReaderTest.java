@@ -242,7 +242,7 @@ class ReportReaderTest {
                 .withReports(null, true);
         ExecutionId id = new ExecutionId("venue", LocalDate.of(2026, 3, 2), "X", "HOUSE", Side.BUY);
         assertThat(booked("1=|48=ACME 50 C|202=50|453=1|448=BRKR|452=1|9001=hedge"))
-                .isEqualTo(new Execution(id, "hedge", "ACME 50 C", 10, 99 * ONE / 2, TIME_NS));
+                .isEqualTo(new Execution(id, "hedge", "ACME 50 C", 10, 99 * ONE / 2, TIME_NS).withDateInferred(true));
         assertThat(booked("55=AAPL|48=US0378331005|167=OPT|200=202703|201=1|202=250")
                         .instrument())
                 .isEqualTo("AAPL  270319C00250000");

@@ -1052,7 +1052,7 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         new_shares: {type: integer, format: int64}
         old_shares: {type: integer, format: int64}
-        effective: {type: string, format: date-time}
+        effective: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
     OptionAdjustment:
       type: object
       additionalProperties: false
@@ -1064,7 +1064,7 @@ components:
         strike: {$ref: "#/components/schemas/Decimal"}
         multiplier: {$ref: "#/components/schemas/Decimal"}
         deliverable: {$ref: "#/components/schemas/Decimal"}
-        effective: {type: string, format: date-time}
+        effective: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
     SymbolChange:
       type: object
       additionalProperties: false
@@ -1072,7 +1072,7 @@ components:
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
         new_symbol: {$ref: "#/components/schemas/Name"}
-        effective: {type: string, format: date-time}
+        effective: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
         type:
           type: string
           enum: [rename, merger]
@@ -1084,7 +1084,7 @@ components:
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
         alias: {$ref: "#/components/schemas/Name"}
-        effective: {type: string, format: date-time}
+        effective: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
     Dividend:
       type: object
       additionalProperties: false
@@ -1094,7 +1094,7 @@ components:
         sequence: {type: integer, format: int64}
         instrument: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Decimal"}
-        ex_time: {type: string, format: date-time}
+        ex_time: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
         type: {type: string, enum: [regular, cash, special], description: "Without it, the options on the stock are flagged until the dividend is sent again with it"}
         pay_date: {type: string, description: "A date, meaning its noon in UTC, or a time. Statements from then on include the cash. Without it, the holders' statements are held back"}
     Delivery:
@@ -1282,7 +1282,7 @@ components:
         house_multiplier: {$ref: "#/components/schemas/Decimal"}
         schedule: {type: string, description: "A house schedule that is loaded, or none"}
         stated_at: {$ref: "#/components/schemas/StatedAt"}
-        as_of: {type: string, format: date-time, description: "The cut-off of the account's opening"}
+        as_of: {type: string, description: "The cut-off of the account's opening. An RFC 3339 time, or a date such as 2027-01-07 (UTC) or 2027-01-07-05:00"}
         complete: {type: boolean, default: false, description: "This call is the last part of the account's opening. Until one is, a new account that has opening cash, a cut-off or positions is half_loaded"}
     Position:
       type: object
@@ -1295,7 +1295,7 @@ components:
         quantity: {type: integer, format: int64}
         side: {type: string, enum: [long, short], description: Signs an unsigned quantity}
         price: {$ref: "#/components/schemas/Decimal", description: The price at which a future is carried. Required for one}
-        as_of: {type: string, format: date-time, description: "The cut-off of the account's opening. Not in a statement"}
+        as_of: {type: string, description: "The cut-off of the account's opening. Not in a statement. An RFC 3339 time, or a date such as 2027-01-07 (UTC) or 2027-01-07-05:00"}
         complete: {type: boolean, default: false, description: "This call is the last part of the account's opening. Until one is, a new account that has opening cash, a cut-off or positions is half_loaded"}
     Balance:
       type: object
@@ -1344,7 +1344,7 @@ components:
           description: Books are compared one by one if any row has that field, and are otherwise added up
           items: {$ref: "#/components/schemas/Position"}
         cash: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Balance"}}
-        as_of: {type: string, format: date-time, description: "The cut-off. Required to book, and otherwise now by default"}
+        as_of: {type: string, description: "The cut-off. Required to book, and otherwise now by default. An RFC 3339 time, or a date such as 2027-01-07 (UTC) or 2027-01-07-05:00"}
         positions_only: {type: boolean, default: false, description: Lets an account with no balance be adjusted}
         operator: {$ref: "#/components/schemas/Name", description: Required to book}
         reason: {$ref: "#/components/schemas/Name", description: Required to book}

@@ -1,8 +1,10 @@
 package org.shortfall.ledger.actions;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -13,13 +15,15 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Pages;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.TradeDays;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.QuantityCode;
 
 /**
  * The latest fills, so that a split which arrives after its effective time can tell which of them were already in the
- * new shares. Of older fills it keeps only each instrument's latest time.
+ * new shares. Of older fills it keeps only each instrument's latest time and trade date. A fill that states its trade date is
+ * given out at the time of its {@link Placement}.
  */
 public final class RecentFills implements Section {
     public static final int KEPT = 1 << 19;
@@ -27,7 +31,7 @@ public final class RecentFills implements Section {
     private static final int PAGE_FILLS = 1 << 10;
     private static final int WIDTH = 6;
 
-    // Where each column begins in a page.
+    // Where each column begins in a page. The upper half of a book's cell has the trade date.
     private static final int ACCOUNT = 0;
     private static final int BOOK = PAGE_FILLS;
     private static final int INSTRUMENT = 2 * PAGE_FILLS;
@@ -49,7 +53,12 @@ public final class RecentFills implements Section {
     private final Pages ring = new Pages(WIDTH * PAGE_FILLS);
 
     private final Pages forgottenUntilNs = new Pages(FORGOTTEN_IN_PAGE);
+
+    /** Only fills that may have been made before their trade dates began count here. */
+    private final Pages forgottenDays = new Pages(FORGOTTEN_IN_PAGE);
+
     private final IntPredicate isOwnAccount;
+    private final Placement placement;
 
     /** For each dropped page that is yet to be noted, oldest first, the latest time that was credible when it was dropped. */
     private final LongArrayList droppedLimitsNs = new LongArrayList();
@@ -64,17 +73,28 @@ public final class RecentFills implements Section {
 
     public record Trade(int account, int book, int instrument, long millionths, long price, long timeNs) {}
 
+    /** Where a fill's trade date puts it among the instrument's corporate actions. */
+    public interface Placement {
+        long placedNs(int instrument, long timeNs, long tradeDay);
+    }
+
+    public interface DatedFillVisitor {
+        void visit(int account, int instrument, TradeTime time);
+    }
+
     /** A fork leaves other shards' fills in the ring, and {@link #since} passes over them. */
-    public RecentFills(IntPredicate isOwnAccount) {
+    public RecentFills(IntPredicate isOwnAccount, Placement placement) {
         this.isOwnAccount = isOwnAccount;
+        this.placement = placement;
     }
 
     /** The quantity is a {@link QuantityCode}. */
-    public void add(int account, int book, int instrument, long quantity, long price, long timeNs, long nowNs) {
+    public void add(
+            int account, int book, int instrument, long quantity, long price, long timeNs, long tradeDay, long nowNs) {
         long[] cells = ring.write(page);
         int row = end++;
         cells[ACCOUNT + row] = account;
-        cells[BOOK + row] = book;
+        cells[BOOK + row] = tradeDay << Integer.SIZE | book;
         cells[INSTRUMENT + row] = instrument;
         cells[QUANTITY + row] = quantity;
         cells[PRICE + row] = price;
@@ -104,35 +124,73 @@ public final class RecentFills implements Section {
             long[] cells = ring.read(Math.floorMod(page - fullPages - count + index, RING_PAGES));
             long limitNs = droppedLimitsNs.getLong(index);
             for (int row = 0; row < PAGE_FILLS; row++) {
-                noteForgotten((int) cells[INSTRUMENT + row], Math.min(cells[TIME + row], limitNs));
+                raise(forgottenUntilNs, (int) cells[INSTRUMENT + row], Math.min(cells[TIME + row], limitNs));
+                if (TradeDays.mayPrecede(cells[TIME + row], dayOf(cells, row))) {
+                    raise(forgottenDays, (int) cells[INSTRUMENT + row], dayOf(cells, row));
+                }
             }
         }
         droppedLimitsNs.clear();
     }
 
-    private void noteForgotten(int instrument, long timeNs) {
-        long[] timesNs = forgottenUntilNs.write(instrument >>> FORGOTTEN_PAGE_BITS);
+    private static void raise(Pages forgotten, int instrument, long value) {
+        long[] values = forgotten.write(instrument >>> FORGOTTEN_PAGE_BITS);
         int at = instrument & (FORGOTTEN_IN_PAGE - 1);
-        timesNs[at] = Math.max(timesNs[at], timeNs);
+        values[at] = Math.max(values[at], value);
+    }
+
+    private void noteForgotten(int instrument, long timeNs, long day) {
+        raise(forgottenUntilNs, instrument, timeNs);
+        if (day != TradeDays.NONE) {
+            raise(forgottenDays, instrument, day);
+        }
+    }
+
+    private static long dayOf(long[] cells, int row) {
+        return cells[BOOK + row] >>> Integer.SIZE;
+    }
+
+    private long placedNs(long[] cells, int row) {
+        long day = dayOf(cells, row);
+        return day == TradeDays.NONE
+                ? cells[TIME + row]
+                : placement.placedNs((int) cells[INSTRUMENT + row], cells[TIME + row], day);
+    }
+
+    private TradeTime timeOf(long[] cells, int row) {
+        return new TradeTime(cells[TIME + row], dayOf(cells, row), placedNs(cells, row));
     }
 
     /** The latest time of an instrument's fills that are no longer kept, or 0. */
     public long forgottenUntilNs(int instrument) {
         noteDroppedPages();
-        return timeNs(forgottenUntilNs, instrument);
+        long timeNs = valueOf(forgottenUntilNs, instrument);
+        return Math.max(timeNs, placement.placedNs(instrument, timeNs, valueOf(forgottenDays, instrument)));
     }
 
-    private static long timeNs(Pages forgotten, int instrument) {
+    private static long valueOf(Pages forgotten, int instrument) {
         return forgotten.read(instrument >>> FORGOTTEN_PAGE_BITS)[instrument & (FORGOTTEN_IN_PAGE - 1)];
     }
 
-    /** The latest time of any fill that is no longer kept, or 0. */
-    public long forgottenUntilNs() {
+    /** Whether every fill that is after a cut-off, by its time or by its trade date, is still kept. */
+    public boolean hasAllAfter(long cutOffNs) {
         noteDroppedPages();
+        long lastDay = TradeDays.endingAt(cutOffNs);
         return IntStream.range(0, forgottenUntilNs.count() * FORGOTTEN_IN_PAGE)
-                .mapToLong(this::forgottenUntilNs)
-                .max()
-                .orElse(0);
+                .allMatch(id -> forgottenUntilNs(id) <= cutOffNs
+                        && (lastDay == TradeDays.NONE || valueOf(forgottenDays, id) <= lastDay));
+    }
+
+    /** Visits these instruments' fills that state their trade dates. */
+    public void forEachDated(BitSet instruments, DatedFillVisitor visitor) {
+        FillChains linked = linked();
+        instruments.stream()
+                .forEach(instrument -> linked.forEach(instrument, oldest(), fill -> {
+                    int account = (int) pageOf(fill)[rowOf(fill) + ACCOUNT];
+                    if (dayOf(pageOf(fill), rowOf(fill)) != TradeDays.NONE && isOwnAccount.test(account)) {
+                        visitor.visit(account, instrument, timeOf(pageOf(fill), rowOf(fill)));
+                    }
+                }));
     }
 
     /** These instruments' fills that are dated at this time or later, oldest first. */
@@ -146,8 +204,9 @@ public final class RecentFills implements Section {
         LongStream.Builder found = LongStream.builder();
         instruments.stream()
                 .forEach(instrument -> linked.forEach(instrument, oldest(), fill -> {
-                    if (pageOf(fill)[rowOf(fill) + TIME] >= timeNs
-                            && pageOf(fill)[rowOf(fill) + TIME] <= lastNs
+                    long placedNs = placedNs(pageOf(fill), rowOf(fill));
+                    if (placedNs >= timeNs
+                            && placedNs <= lastNs
                             && isOwnAccount.test((int) pageOf(fill)[rowOf(fill) + ACCOUNT])) {
                         found.add(fill);
                     }
@@ -195,50 +254,52 @@ public final class RecentFills implements Section {
         return (int) (fill % PAGE_FILLS);
     }
 
-    private static Trade trade(long[] cells, int row) {
+    private Trade trade(long[] cells, int row) {
+        return trade(cells, row, placedNs(cells, row));
+    }
+
+    private static Trade trade(long[] cells, int row, long placedNs) {
         return new Trade(
                 (int) cells[ACCOUNT + row],
                 (int) cells[BOOK + row],
                 (int) cells[INSTRUMENT + row],
                 QuantityCode.millionths(cells[QUANTITY + row]),
                 cells[PRICE + row],
-                cells[TIME + row]);
+                placedNs);
     }
 
-    /** Copies the fills dated after a time, for any thread to go through later. */
-    public Consumer<Consumer<Trade>> copyAfter(long timeNs) {
-        List<Page> copies = timeNs == Long.MAX_VALUE
+    /** Copies the fills that are after a cut-off, for any thread to go through later. */
+    public Consumer<BiConsumer<Trade, TradeTime>> copyAfter(long cutOffNs) {
+        List<PlacedPage> copies = cutOffNs == Long.MAX_VALUE
                 ? List.of()
                 : pages().stream()
-                        .filter(each -> each.anyAfter(timeNs))
-                        .map(Page::copy)
+                        .map(this::placed)
+                        .filter(each -> each.rowsAfter(cutOffNs).findAny().isPresent())
+                        .map(each -> new PlacedPage(each.cells.clone(), each.placedNs))
                         .toList();
-        return visitor -> copies.forEach(each -> each.forEachAfter(timeNs, visitor));
+        return visitor -> copies.forEach(each -> each.rowsAfter(cutOffNs)
+                .forEach(row -> visitor.accept(trade(each.cells, row, each.placedNs[row]), each.timeOf(row))));
+    }
+
+    private PlacedPage placed(Page page) {
+        long[] placedNs = new long[page.size];
+        Arrays.setAll(placedNs, row -> placedNs(page.cells, row));
+        return new PlacedPage(page.cells, placedNs);
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record PlacedPage(long[] cells, long[] placedNs) {
+        TradeTime timeOf(int row) {
+            return new TradeTime(cells[TIME + row], dayOf(cells, row), placedNs[row]);
+        }
+
+        IntStream rowsAfter(long cutOffNs) {
+            return IntStream.range(0, placedNs.length).filter(row -> timeOf(row).isAfter(cutOffNs));
+        }
     }
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Page(long[] cells, int size) {
-        Page copy() {
-            return new Page(cells.clone(), size);
-        }
-
-        boolean anyAfter(long timeNs) {
-            for (int row = 0; row < size; row++) {
-                if (cells[TIME + row] > timeNs) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        void forEachAfter(long timeNs, Consumer<Trade> visitor) {
-            for (int row = 0; row < size; row++) {
-                if (cells[TIME + row] > timeNs) {
-                    visitor.accept(trade(cells, row));
-                }
-            }
-        }
-
         void writeTo(ByteWriter out) {
             long[] column = new long[size];
             out.varint(size);
@@ -265,19 +326,24 @@ public final class RecentFills implements Section {
         ring.lend();
         List<Page> pages = pages();
         Pages forgotten = forgottenUntilNs.lend();
+        Pages days = forgottenDays.lend();
         return new Items(
                 pages.size() + forgotten.count() * FORGOTTEN_IN_PAGE,
                 (out, index) -> {
                     int instrument = index - pages.size();
                     if (instrument < 0) {
                         pages.get(index).writeTo(out.bool(true));
-                    } else if (timeNs(forgotten, instrument) != 0) {
-                        out.bool(false).varint(instrument).i64(timeNs(forgotten, instrument));
+                    } else if (valueOf(forgotten, instrument) != 0 || valueOf(days, instrument) != TradeDays.NONE) {
+                        out.bool(false).varint(instrument).i64(valueOf(forgotten, instrument));
+                        if (valueOf(days, instrument) != TradeDays.NONE) {
+                            out.varint(valueOf(days, instrument));
+                        }
                     }
                 },
                 () -> {
                     ring.endLoan();
                     forgottenUntilNs.endLoan();
+                    forgottenDays.endLoan();
                 });
     }
 
@@ -286,7 +352,7 @@ public final class RecentFills implements Section {
         if (item.bool()) {
             readPage(item);
         } else {
-            noteForgotten((int) item.varint(), item.i64());
+            noteForgotten((int) item.varint(), item.i64(), item.remaining() > 0 ? item.varint() : TradeDays.NONE);
         }
     }
 
@@ -315,6 +381,7 @@ public final class RecentFills implements Section {
                     cells = ring.write(index);
                     latestNs = Math.max(latestNs, cells[at + TIME]);
                     cells[at + QUANTITY] = QuantityCode.of(0L);
+                    cells[at + BOOK] = (int) cells[at + BOOK];
                     cells[at + TIME] = 0;
                 }
             }
@@ -327,6 +394,6 @@ public final class RecentFills implements Section {
         FillChains linked = linked();
         linked.forEach(from, oldest(), fill -> ring.write(pageIndex(fill))[rowOf(fill) + INSTRUMENT] = into);
         linked.merge(from, into, oldest());
-        noteForgotten(into, forgottenUntilNs(from));
+        noteForgotten(into, forgottenUntilNs(from), valueOf(forgottenDays, from));
     }
 }

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.core;
 
+import org.shortfall.model.TradeDays;
+
 /** Knows one kind of identity, for the rows of the batch that the {@link TradingCore} is taking. */
 public interface FillJudge {
     enum Sight {
@@ -21,6 +23,11 @@ public interface FillJudge {
 
     /** For a row that the back office has cleared, and whose position is counted. It has every id, and its instrument is the one in {@link FillRows#instruments}. */
     Sight identify(int row);
+
+    /** The trade date that the row states, or {@link TradeDays#NONE}. */
+    default long tradeDay(int row) {
+        return TradeDays.NONE;
+    }
 
     /** Follows the booking of a row that {@link #identify} found to be a first sight. */
     default void booked(int row) {}

@@ -141,6 +141,7 @@ public final class TradingCore {
                     rows.quantityCodes[row],
                     postings.price(row),
                     postings.timeNs(row),
+                    judge.tradeDay(row),
                     nowNs);
         }
         for (int i = 0; i < firstCount; i++) {

@@ -32,6 +32,9 @@ final class KeptCodec {
     /** Added to the kind of an amendment whose fingerprints have 64 bits. */
     private static final int WIDE = 16;
 
+    /** Added to the book of an execution whose trade date is inferred. No shard has so many books. */
+    private static final int DATE_INFERRED = 1 << 27;
+
     private final NameTables names;
     private final ByteWriter out = new ByteWriter();
 
@@ -132,16 +135,20 @@ final class KeptCodec {
         }
         writeFigures(
                 out,
-                names.books().id(trade.book()),
+                bookCode(names.books().id(trade.book()), trade instanceof Execution it && it.dateInferred()),
                 names.instruments().id(trade),
                 QuantityCode.of(trade.exactQuantity()),
                 trade.price(),
                 trade.timeNs());
     }
 
+    static int bookCode(int book, boolean isDateInferred) {
+        return isDateInferred ? book | DATE_INFERRED : book;
+    }
+
     /** What {@link #encode} gives for an execution that nothing has amended. */
-    void writeNewTrade(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
-        writeFigures(to.u8(UNCHANGED), book, instrument, quantityCode, price, timeNs);
+    void writeNewTrade(ByteWriter to, int bookCode, int instrument, long quantityCode, long price, long timeNs) {
+        writeFigures(to.u8(UNCHANGED), bookCode, instrument, quantityCode, price, timeNs);
     }
 
     /** Whether a stored value is a trade whose original has a {@linkplain #writeNewTrade new trade}'s figures, times aside. */
@@ -189,7 +196,8 @@ final class KeptCodec {
         String account = id instanceof ExecutionId text
                 ? text.account()
                 : names.accounts().name((int) in.varint());
-        String book = names.books().name((int) in.varint());
+        int bookCode = (int) in.varint();
+        String book = names.books().name(bookCode & ~DATE_INFERRED);
         long code = in.varint();
         Quantity quantity = new Quantity(QuantityCode.millionths(in.signed()));
         long price = in.signed();
@@ -198,7 +206,8 @@ final class KeptCodec {
         return switch (id) {
             case NumberedId(String source, long sequence) ->
                 new Fill(source, sequence, account, book, instrument, quantity, price, timeNs);
-            case ExecutionId text -> new Execution(text, book, instrument, quantity.abs(), price, timeNs);
+            case ExecutionId text ->
+                new Execution(text, book, instrument, quantity.abs(), price, timeNs, (bookCode & DATE_INFERRED) != 0);
         };
     }
 

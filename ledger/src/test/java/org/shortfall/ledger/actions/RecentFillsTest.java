@@ -8,18 +8,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.model.TradeDays;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.QuantityCode;
 
 class RecentFillsTest {
-    private final RecentFills fills = new RecentFills(_ -> true);
+    private final RecentFills fills = new RecentFills(_ -> true, (_, timeNs, _) -> timeNs);
     private long timeNs;
 
     private void add(int count) {
         for (int i = 0; i < count; i++) {
             timeNs++;
-            fills.add(i, 1, i % 1000, QuantityCode.of(-i), 7L * i, timeNs, timeNs);
+            fills.add(i, 1, i % 1000, QuantityCode.of(-i), 7L * i, timeNs, TradeDays.NONE, timeNs);
         }
     }
 
@@ -31,7 +32,7 @@ class RecentFillsTest {
         Items frozen = fills.freeze();
 
         add(2 * RecentFills.KEPT + 5000);
-        RecentFills restored = new RecentFills(_ -> true);
+        RecentFills restored = new RecentFills(_ -> true, (_, timeNs, _) -> timeNs);
         for (int index = 0; index < frozen.count(); index++) {
             ByteWriter item = new ByteWriter();
             frozen.writer().accept(item, index);
@@ -62,7 +63,7 @@ class RecentFillsTest {
             BitSet chosen = only(3);
             chosen.set(0);
             List<RecentFills.Trade> searched = new ArrayList<>();
-            fills.copyAfter(sinceNs - 1).accept(searched::add);
+            fills.copyAfter(sinceNs - 1).accept((trade, _) -> searched.add(trade));
             searched.removeIf(trade -> !chosen.get(trade.instrument()));
 
             assertThat(fills.since(sinceNs, chosen))
@@ -79,7 +80,7 @@ class RecentFillsTest {
 
     @Test
     void aMisdatedFillBlocksSplitsOnlyBriefly() {
-        fills.add(0, 0, 5000, 1, 1, Long.MAX_VALUE, 0);
+        fills.add(0, 0, 5000, 1, 1, Long.MAX_VALUE, TradeDays.NONE, 0);
         add(RecentFills.KEPT + 5000);
 
         assertThat(fills.forgottenUntilNs(5000)).isLessThan(61_000_000_000L);

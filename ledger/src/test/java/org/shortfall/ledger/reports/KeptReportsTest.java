@@ -87,17 +87,17 @@ class KeptReportsTest {
         int alias = keys.add(DATE.toEpochDay(), source, account, false, "alias".getBytes(StandardCharsets.UTF_8), 0, 5);
         keys.readAhead();
         assertThat(keys.isFree(own)).isTrue();
-        keys.keep(own, book, instrument, quantity, trade.price(), trade.timeNs());
+        keys.keep(own, book, false, instrument, quantity, trade.price(), trade.timeNs());
         keys.keepAlias(alias, execId, 0, execId.length);
         assertThat(items(byBytes)).isEqualTo(items(byObjects));
         assertThat(keys.isFree(own)).isFalse();
 
         byBytes.put(trade.id(), new Kept.Root(trade, null, Rank.ORIGINAL));
-        assertThat(keys.holdsTrade(own, book, instrument, quantity, trade.price()))
+        assertThat(keys.holdsTrade(own, book, false, instrument, quantity, trade.price()))
                 .isTrue();
-        assertThat(keys.holdsTrade(own, book, instrument, quantity, trade.price() + 1))
+        assertThat(keys.holdsTrade(own, book, false, instrument, quantity, trade.price() + 1))
                 .isFalse();
-        assertThat(keys.holdsTrade(alias, book, instrument, quantity, trade.price()))
+        assertThat(keys.holdsTrade(alias, book, false, instrument, quantity, trade.price()))
                 .isFalse();
     }
 

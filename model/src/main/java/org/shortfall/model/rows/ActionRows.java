@@ -20,7 +20,7 @@ final class ActionRows {
 
     /** The time has no default: "now" would convert a position that was loaded in the new shares. */
     static Split split(Fields row) {
-        if (!row.has("effective")) {
+        if (!row.has(Fields.EFFECTIVE)) {
             throw new InvalidInputException("effective is missing");
         }
         return new Split(
@@ -29,7 +29,7 @@ final class ActionRows {
                 row.name("instrument"),
                 row.whole("new_shares"),
                 row.whole("old_shares"),
-                row.timeNsOrNow("effective"),
+                row.timeNsOrStart(Fields.EFFECTIVE),
                 row.nowNs());
     }
 
@@ -57,7 +57,7 @@ final class ActionRows {
     }
 
     private static long statedEffective(Fields row) {
-        return row.has("effective") ? row.timeNsOrNow("effective") : OptionAdjustment.UNSTATED;
+        return row.has(Fields.EFFECTIVE) ? row.timeNsOrStart(Fields.EFFECTIVE) : OptionAdjustment.UNSTATED;
     }
 
     /** The time has no default: "now" would pay whoever has bought since the real one. */
@@ -71,7 +71,7 @@ final class ActionRows {
                 row.whole("sequence"),
                 row.name("instrument"),
                 row.price("amount"),
-                row.timeNsOrNow("ex_time"),
+                row.timeNsOrStart("ex_time"),
                 isSpecial,
                 row.has("type") && !isSpecial,
                 row.has("pay_date") ? row.timeNsOrNoon("pay_date") : 0);

@@ -8,14 +8,21 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ActionDate;
+import org.shortfall.model.Alias;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Delivery;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
 import org.shortfall.model.UnknownTime;
@@ -23,6 +30,7 @@ import org.shortfall.model.UnknownTime;
 /** One row's values, by column name and type. A method that takes a default allows an absent or empty value. */
 public interface Fields {
     String GOOD_UNTIL = "good_until";
+    String EFFECTIVE = "effective";
 
     boolean has(String column);
 
@@ -55,6 +63,11 @@ public interface Fields {
         return Times.noonNs(Objects.requireNonNull(dateOrNull(column)), ZoneOffset.UTC);
     }
 
+    /** A column that holds a date or a time. A date alone means its start, as for a corporate action. */
+    default long timeNsOrStart(String column) {
+        return timeNsOrNow(column);
+    }
+
     /** Until when the row's price is vouched for, or zero if it does not say. */
     default long goodUntilNs() {
         return has(GOOD_UNTIL) ? timeNsOrNow(GOOD_UNTIL) : 0;
@@ -71,7 +84,31 @@ public interface Fields {
         return Times.ofReportNs(tradeDate, ZoneOffset.UTC, nowNs());
     }
 
-    /** What must go ahead of this row's input if it was dated for want of a time. */
+    /** The date in a column that holds a date alone, or that date's local midnight. It is null for any other time. */
+    default @Nullable LocalDate wholeDateOrNull(String column) {
+        return null;
+    }
+
+    /** What must go ahead of this row's input, to say where its time came from. */
+    default Stream<Input> prefaces(Input input) {
+        return switch (input) {
+            case Dividend it -> actionDates("ex_time", it.exTimeNs(), it.instrument());
+            case Split it -> actionDates(EFFECTIVE, it.effectiveNs(), it.instrument());
+            case OptionAdjustment it -> actionDates(EFFECTIVE, it.effectiveNs(), it.instrument(), it.newSymbol());
+            case SymbolChange it -> actionDates(EFFECTIVE, it.effectiveNs(), it.instrument(), it.newSymbol());
+            case Alias it -> actionDates(EFFECTIVE, it.effectiveNs(), it.instrument(), it.alias());
+            default -> unknownTime(input).stream().map(Input.class::cast);
+        };
+    }
+
+    private Stream<Input> actionDates(String column, long startNs, @Nullable String... names) {
+        LocalDate date = has(column) ? wholeDateOrNull(column) : null;
+        return date == null
+                ? Stream.empty()
+                : Stream.of(names).filter(Objects::nonNull).map(name -> new ActionDate(name, date, startNs));
+    }
+
+    /** The preface of an input that was dated for want of a time. */
     default Optional<UnknownTime> unknownTime(Input input) {
         if (has("time")) {
             return Optional.empty();

@@ -19,6 +19,9 @@ public final class VersionGate {
      * to activate another, so its inputs keep their fields and wait.
      */
     public static Body fitted(Body body, Version active) {
+        if ((body instanceof Translated translated ? translated.postings() : body) instanceof Postings postings) {
+            postings.executions().fitTo(active);
+        }
         if (active == Version.CURRENT || !active.has(Version.OLDEST_PEER) || !(body instanceof Records records)) {
             return body;
         }

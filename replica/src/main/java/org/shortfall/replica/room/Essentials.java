@@ -3,6 +3,7 @@ package org.shortfall.replica.room;
 import java.util.List;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.ActionDate;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
@@ -84,6 +85,7 @@ final class Essentials {
             case DisputedAction dispute -> has(known, NameSpace.INSTRUMENT, dispute.instrument());
             case TermsDoubt doubt -> has(known, NameSpace.INSTRUMENT, doubt.instrument());
             case SymbolChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
+            case ActionDate date -> has(known, NameSpace.INSTRUMENT, date.instrument());
             case Alias alias -> has(known, NameSpace.INSTRUMENT, alias.instrument());
             default -> false;
         };

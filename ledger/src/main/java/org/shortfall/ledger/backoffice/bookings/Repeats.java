@@ -77,7 +77,7 @@ public final class Repeats {
     public Verdict refuse(ReportId id, Input.ForAccount input, Verdict refusal) {
         int account = accountOf(input);
         boolean isCovered = switch (input) {
-            case Trade trade -> state.cutOffs.coversTrade(account, trade.timeNs());
+            case Trade trade -> state.cutOffs.coversTrade(account, state.tradeDates.placedByCutOffs(account, trade));
             case ExecutionCorrection correction -> state.cutOffs.coversTrade(account, correction.timeNs());
             case Delivery delivery -> state.cutOffs.coversTrade(account, delivery.timeNs());
             case CashMovement cash -> cash.timeNs() != 0 && state.cutOffs.coversCash(account, cash.timeNs());

@@ -221,12 +221,12 @@ final class RowDetails {
     }
 
     /** Follows {@link #keep}, and the booking of the fill. */
-    void pay(int row) {
+    void pay(int row, long tradeDay) {
         if (columns.details().hasCharges(row)) {
             for (Charge charge : toPay.get(row)) {
                 CashMovement cash =
                         Charges.movement(sourceOf(row), accountOf(row), rows.postings.timeNs(row), charge, false);
-                bookings.book(rows.accounts[row], cash);
+                bookings.book(rows.accounts[row], cash, tradeDay);
             }
         }
     }

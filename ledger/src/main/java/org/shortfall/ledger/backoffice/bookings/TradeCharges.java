@@ -1,7 +1,7 @@
 package org.shortfall.ledger.backoffice.bookings;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
@@ -31,7 +31,11 @@ final class TradeCharges {
     private final OrderCharges orders;
     private final MatchedCharges version5;
 
-    TradeCharges(Sections state, SummaryChecks checks, Consumer<CashMovement> book, Consumer<CashMovement> bookLate) {
+    TradeCharges(
+            Sections state,
+            SummaryChecks checks,
+            BiConsumer<CashMovement, Trade> book,
+            BiConsumer<CashMovement, Trade> bookLate) {
         names = state.names.instruments();
         this.checks = checks;
         own = new Charges(state, Charge.OF, book, bookLate);

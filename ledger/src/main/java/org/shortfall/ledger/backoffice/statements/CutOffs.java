@@ -7,6 +7,7 @@ import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.snapshot.ByAccount;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.TradeDays;
 import org.shortfall.protocol.ByteReader;
 
 /** How far each account's past has been closed by its opening and its statements. */
@@ -16,6 +17,7 @@ public final class CutOffs implements Section {
 
     private final ByAccount<Closed> accounts = new ByAccount<>(Closed::write, this::restored);
     private long latestNs = Long.MIN_VALUE;
+    private long latestDay = TradeDays.NONE;
 
     /** A copy of {@code accounts} that other threads may read, until the next change. */
     private @Nullable ClosedPasts frozen;
@@ -27,7 +29,18 @@ public final class CutOffs implements Section {
     void set(int account, Closed closed) {
         accounts.put(account, closed);
         frozen = null;
+        noteLatest(closed);
+    }
+
+    private void noteLatest(Closed closed) {
         latestNs = Math.max(latestNs, closed.tradesNs());
+        latestDay = Math.max(
+                latestDay, Math.max(TradeDays.endingAt(closed.tradesNs()), TradeDays.endingAt(closed.cashNs())));
+    }
+
+    /** No cut-off that stands for a date has a later one. */
+    public long latestDay() {
+        return latestDay;
     }
 
     /** The latest cut-off of any account. */
@@ -77,7 +90,7 @@ public final class CutOffs implements Section {
 
     private Closed restored(ByteReader in) {
         Closed closed = Closed.read(in);
-        latestNs = Math.max(latestNs, closed.tradesNs());
+        noteLatest(closed);
         return closed;
     }
 

@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.TradeTime;
 import org.shortfall.ledger.effects.Payment;
 import org.shortfall.ledger.legacy.OldPayments;
 import org.shortfall.ledger.names.Names;
@@ -27,6 +29,7 @@ import org.shortfall.model.Added;
 import org.shortfall.model.CashMovement.Purpose;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.TradeDays;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -60,16 +63,37 @@ public final class DatedPostings implements Section {
         boolean isAfter(long cutOffNs);
     }
 
-    /** It is in the shares of its own time. */
-    public record Traded(int account, int book, int instrument, long millionths, long price, long timeNs)
+    /**
+     * @param timeNs places it among corporate actions, so it is in the shares of this time
+     * @param dated null if it states no trade date
+     */
+    public record Traded(
+            int account,
+            int book,
+            int instrument,
+            long millionths,
+            long price,
+            long timeNs,
+            @Added @Nullable TradeTime dated)
             implements Posting {
+        public Traded(int account, int book, int instrument, long millionths, long price, TradeTime time) {
+            this(
+                    account,
+                    book,
+                    instrument,
+                    millionths,
+                    price,
+                    time.placedNs(),
+                    time.day() == TradeDays.NONE ? null : time);
+        }
+
         @Override
         public boolean isAfter(long cutOffNs) {
-            return timeNs > cutOffNs;
+            return dated == null ? timeNs > cutOffNs : dated.isAfter(cutOffNs);
         }
 
         Traded opposite() {
-            return new Traded(account, book, instrument, -millionths, price, timeNs);
+            return new Traded(account, book, instrument, -millionths, price, timeNs, dated);
         }
     }
 
@@ -98,15 +122,21 @@ public final class DatedPostings implements Section {
         BY_ARRIVAL
     }
 
+    /** @param tradeDay for a charge, the date that its trade states, and otherwise {@link TradeDays#NONE} */
     public record Paid(
             int account,
             int currency,
             BigDecimal amount,
             long timeNs,
-            @Nullable Purpose purpose) implements Posting {
+            @Nullable Purpose purpose,
+            @Added long tradeDay) implements Posting {
+        public Paid(int account, int currency, BigDecimal amount, long timeNs, @Nullable Purpose purpose) {
+            this(account, currency, amount, timeNs, purpose, TradeDays.NONE);
+        }
+
         @Override
         public boolean isAfter(long cutOffNs) {
-            return timeNs > cutOffNs;
+            return TradeDays.placedByCutOff(timeNs, tradeDay, cutOffNs) > cutOffNs;
         }
     }
 
@@ -134,6 +164,9 @@ public final class DatedPostings implements Section {
     private final Map<Integer, Long> settledNs = new TreeMap<>();
     private final Map<Integer, Long> redefinedNs = new TreeMap<>();
     private long forgottenUntilNs;
+
+    /** The latest trade date of a charge that is no longer kept. */
+    private long forgottenDay;
 
     /** The time that the bust or correction in hand states, which is zero if it has none. It is null between inputs, so it is not stored. */
     private @Nullable Long amendedNs;
@@ -190,9 +223,9 @@ public final class DatedPostings implements Section {
         return follower != null;
     }
 
-    public void traded(int account, int book, int instrument, long millionths, long price, long timeNs) {
+    public void traded(int account, int book, int instrument, long millionths, long price, TradeTime time) {
         if (follower != null) {
-            follower.accept(new Traded(account, book, instrument, millionths, price, timeNs));
+            follower.accept(new Traded(account, book, instrument, millionths, price, time));
         }
     }
 
@@ -208,6 +241,9 @@ public final class DatedPostings implements Section {
             // the files.
             Posting oldest = latest.removeFirst();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
+            if (oldest instanceof Paid charge) {
+                forgottenDay = Math.max(forgottenDay, charge.tradeDay);
+            }
             if (paymentOf(oldest).isPresent() && isRecentPayment(oldest)) {
                 dropFirstPayment(oldest.account());
                 summarize(oldest);
@@ -329,14 +365,15 @@ public final class DatedPostings implements Section {
     @Nullable
     public Consumer<Consumer<Posting>> after(long cutOffNs) {
         long forgottenNs = state.versions.has(RuleChange.DATED_POSTINGS) ? forgottenUntilNs : state.calendar.nowNs();
-        if (Math.max(forgottenNs, state.recentFills.forgottenUntilNs()) > cutOffNs) {
+        long placedNs = TradeDays.placedByCutOff(forgottenNs, forgottenDay, cutOffNs);
+        if (Math.max(forgottenNs, placedNs) > cutOffNs || !state.recentFills.hasAllAfter(cutOffNs)) {
             return null;
         }
         List<Posting> others = List.copyOf(latest);
-        Consumer<Consumer<RecentFills.Trade>> fills = state.recentFills.copyAfter(cutOffNs);
+        Consumer<BiConsumer<RecentFills.Trade, TradeTime>> fills = state.recentFills.copyAfter(cutOffNs);
         return sink -> {
-            fills.accept(fill -> sink.accept(new Traded(
-                    fill.account(), fill.book(), fill.instrument(), fill.millionths(), fill.price(), fill.timeNs())));
+            fills.accept((fill, time) -> sink.accept(
+                    new Traded(fill.account(), fill.book(), fill.instrument(), fill.millionths(), fill.price(), time)));
             others.stream().filter(posting -> posting.isAfter(cutOffNs)).forEach(sink);
         };
     }
@@ -349,8 +386,9 @@ public final class DatedPostings implements Section {
     public Items freeze() {
         List<Consumer<ByteWriter>> first = new ArrayList<>();
         long forgottenNs = forgottenUntilNs;
-        if (forgottenNs != 0) {
-            first.add(out -> out.u8(FORGOTTEN).i64(forgottenNs));
+        long day = forgottenDay;
+        if (forgottenNs != 0 || day != TradeDays.NONE) {
+            first.add(out -> writeDay(day, out.u8(FORGOTTEN).i64(forgottenNs)));
         }
         settledNs.forEach(
                 (id, timeNs) -> first.add(out -> out.u8(SETTLEMENT).varint(id).i64(timeNs)));
@@ -368,7 +406,7 @@ public final class DatedPostings implements Section {
 
     private static void write(Posting posting, ByteWriter out) {
         switch (posting) {
-            case Amended(Traded trade, long timeNs, Dating dating) ->
+            case Amended(Traded trade, long timeNs, Dating dating) -> {
                 out.u8(dating == null ? TRADE : dating == Dating.STATED ? DATED_TRADE : UNDATED_TRADE)
                         .varint(trade.account)
                         .varint(trade.book)
@@ -377,7 +415,11 @@ public final class DatedPostings implements Section {
                         .signed(trade.price)
                         .i64(trade.timeNs)
                         .i64(timeNs);
-            case Paid paid ->
+                if (trade.dated != null) {
+                    out.i64(trade.dated.madeNs()).varint(trade.dated.day());
+                }
+            }
+            case Paid paid -> {
                 (paid.purpose == null ? out.u8(PAYMENT) : out.u8(STATED_PAYMENT).string(paid.purpose.name()))
                         .varint(paid.account)
                         .signed(paid.currency)
@@ -386,35 +428,55 @@ public final class DatedPostings implements Section {
                                 .unscaledValue()
                                 .toByteArray())
                         .i64(paid.timeNs);
+                writeDay(paid.tradeDay, out);
+            }
             case PaidLate late -> write(late.paid, out.u8(LATE_PAYMENT).i64(late.timeNs));
             case Traded _ -> throw new IllegalArgumentException("fills are kept elsewhere");
         }
+    }
+
+    private static void writeDay(long day, ByteWriter out) {
+        if (day != TradeDays.NONE) {
+            out.varint(day);
+        }
+    }
+
+    private static long readDay(ByteReader in) {
+        return in.remaining() > 0 ? in.varint() : TradeDays.NONE;
     }
 
     @Override
     public void restore(ByteReader in) {
         int tag = in.u8();
         switch (tag) {
-            case FORGOTTEN -> forgottenUntilNs = in.i64();
+            case FORGOTTEN -> {
+                forgottenUntilNs = in.i64();
+                forgottenDay = readDay(in);
+            }
             case SETTLEMENT -> settledNs.put((int) in.varint(), in.i64());
             case REDEFINITION -> redefinedNs.put((int) in.varint(), in.i64());
-            case TRADE, DATED_TRADE, UNDATED_TRADE ->
-                keep(new Amended(
-                        new Traded(
-                                (int) in.varint(),
-                                (int) in.varint(),
-                                (int) in.varint(),
-                                in.signed(),
-                                in.signed(),
-                                in.i64()),
-                        in.i64(),
-                        tag == TRADE ? null : tag == DATED_TRADE ? Dating.STATED : Dating.BY_ARRIVAL));
+            case TRADE, DATED_TRADE, UNDATED_TRADE -> keep(readAmended(tag, in));
             case LATE_PAYMENT -> {
                 long timeNs = in.i64();
                 keep(new PaidLate(readPaid(in.u8(), in), timeNs));
             }
             default -> keep(readPaid(tag, in));
         }
+    }
+
+    private static Amended readAmended(int tag, ByteReader in) {
+        int account = (int) in.varint();
+        int book = (int) in.varint();
+        int instrument = (int) in.varint();
+        long millionths = in.signed();
+        long price = in.signed();
+        long placedNs = in.i64();
+        long timeNs = in.i64();
+        TradeTime time = in.remaining() > 0 ? new TradeTime(in.i64(), in.varint(), placedNs) : TradeTime.at(placedNs);
+        return new Amended(
+                new Traded(account, book, instrument, millionths, price, time),
+                timeNs,
+                tag == TRADE ? null : tag == DATED_TRADE ? Dating.STATED : Dating.BY_ARRIVAL);
     }
 
     private static Paid readPaid(int tag, ByteReader in) {
@@ -424,6 +486,7 @@ public final class DatedPostings implements Section {
                 (int) in.signed(),
                 new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
                 in.i64(),
-                purpose);
+                purpose,
+                readDay(in));
     }
 }

@@ -153,7 +153,11 @@ public final class LaterPostings implements PostingSink {
                 names.survivor(recorded.instrument()),
                 recorded.millionths(),
                 recorded.price(),
-                recorded.timeNs());
+                recorded.timeNs(),
+                recorded.dated());
+        if (trade.dated() != null && trade.dated().straddles(cutOffNs)) {
+            inexact.set(trade.account());
+        }
         if (redefined.get(recorded.instrument()) || hasMerged(trade.instrument())) {
             inexact.set(trade.account());
         }

@@ -24,6 +24,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.TradeDays;
 
 /**
  * Splits and dividends that may also be in an opening or a statement. This chooses the accounts whose past leaves
@@ -36,12 +37,9 @@ public record StatedActions(Sections state, Effects effects) {
     /** From the close at 16:00 to the end of the day. */
     private static final long EVENING_NS = Duration.ofHours(8).toNanos();
 
-    /** Every time zone is a whole number of these from UTC. */
-    private static final long ZONE_STEP_NS = Duration.ofMinutes(15).toNanos();
-
     /** A date alone gives the last nanosecond of its day, but its file may have been cut at the close. */
     private static boolean isInTheEvening(long timeNs, long cutOffNs) {
-        return (cutOffNs + 1) % ZONE_STEP_NS == 0 && timeNs <= cutOffNs && timeNs > cutOffNs + 1 - EVENING_NS;
+        return TradeDays.isDate(cutOffNs) && timeNs <= cutOffNs && timeNs > cutOffNs + 1 - EVENING_NS;
     }
 
     /** Follows each dividend that is paid. Its payment may have come first. */

@@ -14,16 +14,18 @@ import org.shortfall.model.Trade;
 
 /** Judges charges that are first stated after a statement whose cash covers their trade. It can have had them only as a break. */
 public record StatedCharges(Sections state) {
-    /** Whether to book this cash, which a trade's charges add. The account is flagged if it may have them. They are from {@code earliestNs} or later. */
-    public boolean isLacked(Trade trade, long earliestNs, String currency, BigDecimal cash) {
+    /** Whether to book this cash, which a trade's charges add. The account is flagged if it may have them. They are from {@code fromNs} or later. */
+    public boolean isLacked(Trade trade, long fromNs, String currency, BigDecimal cash) {
         int account = state.names.accounts().id(trade.account());
+        long earliestNs = state.tradeDates.placedByCutOffs(account, fromNs, state.tradeDates.dayOf(trade));
+        long tradeNs = state.tradeDates.placedByCutOffs(account, trade);
         if (!state.cutOffs.coversCash(account, earliestNs)) {
             return true;
         }
         int currencyId = state.instruments.currencyId(currency);
         List<CashBreak> since = state.history.of(account).cashBreaksSince(earliestNs, currencyId);
-        boolean mayBeInOpening = earliestNs < trade.timeNs()
-                && earliestNs <= state.history.of(account).openedNs();
+        boolean mayBeInOpening =
+                earliestNs < tradeNs && earliestNs <= state.history.of(account).openedNs();
         if ((since.isEmpty() && !mayBeInOpening) || cash.signum() == 0) {
             // A comparison that has yet to be booked may have found it as a break.
             state.cutOffs.pastChanged(account, state.progress.position());
@@ -38,7 +40,7 @@ public record StatedCharges(Sections state) {
         }
         // An order's total from after the cut-off is live money, unless a break was large enough to hold it.
         boolean isTaken = state.versions.has(RuleChange.TOTALS_SPAN_THEIR_DAY)
-                && !state.cutOffs.coversCash(account, trade.timeNs())
+                && !state.cutOffs.coversCash(account, tradeNs)
                 && since.stream().noneMatch(found -> found.holds(cash));
         if (isTaken) {
             state.cutOffs.pastChanged(account, state.progress.position());

@@ -56,7 +56,7 @@ public record StatedTrades(Sections state) {
     public boolean doubt(Amendment amendment, Kept.Root root, @Nullable Trade corrected) {
         int account = state.names.accounts().id(amendment.account());
         Trade booked = root.booked();
-        long timeNs = root.original().timeNs();
+        long timeNs = state.tradeDates.placedByCutOffs(account, root.original());
         if (!state.cutOffs.coversTrade(account, timeNs)) {
             if (booked != null && state.suspense.holdsLike(booked)) {
                 state.undated.amendedInSuspense(account, timeNs);
@@ -90,8 +90,13 @@ public record StatedTrades(Sections state) {
     private void noteUnbooked(int account, Trade trade) {
         int instrument = instrumentOf(trade);
         if (state.history.isKept() && state.instruments.isListed(instrument)) {
-            Traded nothing =
-                    new Traded(account, state.names.books().intern(trade.book()), instrument, 0, 0, trade.timeNs());
+            Traded nothing = new Traded(
+                    account,
+                    state.names.books().intern(trade.book()),
+                    instrument,
+                    0,
+                    0,
+                    state.tradeDates.timeOf(trade));
             Amended amended = state.postings.amendmentOf(nothing);
             state.postings.add(amended);
             state.payments.amended(amended);
@@ -107,7 +112,11 @@ public record StatedTrades(Sections state) {
                 && !root.rank().equals(Rank.ORIGINAL)) {
             state.history.setAmended(account, state.postings.presentNs());
         }
-        dismissing(account, instrumentOf(trade), trade.exactQuantity().signum(), trade.timeNs());
+        dismissing(
+                account,
+                instrumentOf(trade),
+                trade.exactQuantity().signum(),
+                state.tradeDates.timeOf(trade).placedNs());
     }
 
     /** The same for any change to this holding. The comparison may have taken it for the trade of a bust that came since the cut-off. */
@@ -184,7 +193,10 @@ public record StatedTrades(Sections state) {
     private boolean explainsABreak(int account, Trade booked, @Nullable Trade corrected) {
         int instrument = instrumentOf(booked);
         return state.bookedBreaks.include(
-                account, instrument, added(corrected, instrument) - added(booked, instrument), booked.timeNs());
+                account,
+                instrument,
+                added(corrected, instrument) - added(booked, instrument),
+                state.tradeDates.placedByCutOffs(account, booked));
     }
 
     /** A correction that changes the instrument takes one trade out and puts another in. */
