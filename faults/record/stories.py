@@ -190,7 +190,7 @@ def undated_again(s: Story) -> None:
     ahead = s.r.choice([0, 1, -1, -30])
     # Version 6 took any earlier time for that of an undated original.
     may_agree = "time" not in first and ahead < 0 and may_have_old_rules(a)
-    ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate"])
+    ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate", "conflict"])
     if may_agree and "reason" not in ack:
         return s.expect(a, 10, may=["unchecked_repeat"] * s.resent)
     s.holds("reason" in ack, "a repeat with another time or none has a reason", ack)

@@ -173,13 +173,12 @@ class UpgradeIT {
             if (version.equals("0.1.0") && input.get("path").asText().equals("/v1/positions")) {
                 // The release kept no opening quantity, so only that of a holding which has not moved can be compared.
                 assertThat(reply.findValuesAsText("status")).containsOnly("duplicate", "conflict");
-            } else if (isCash
-                    || (version.equals("0.1.0") && input.get("path").asText().equals("/v1/fills"))) {
-                // The cash had no time, and that release kept no fill's, so each of these could be a new input.
-                assertThat(reply.findValuesAsText("status")).containsOnly("duplicate");
+            } else if (isCash || (version.compareTo("0.5.0") < 0 && isOfTrades(input))) {
+                // The cash had no time, and those releases kept 32 bits of a fingerprint, so each of these could be new.
+                assertThat(reply.findValuesAsText("status")).containsOnly("conflict");
                 assertThat(reply.findValuesAsText("reason"))
                         .hasSize(rows.size())
-                        .allMatch(it -> it.contains("another time"));
+                        .allMatch(it -> it.startsWith("possible copy: "));
                 dismissUncheckedRepeats(rows.findValuesAsText("account"));
             } else {
                 assertThat(reply.get("results").valueStream().map(JsonNode::toString))
@@ -198,6 +197,11 @@ class UpgradeIT {
         assertThat(cluster.run("load", "fills", file(FILLS + "oms,3,BEAR,THIN,-999,8.05," + MONDAY))
                         .out())
                 .contains("1 conflict");
+    }
+
+    private static boolean isOfTrades(JsonNode input) {
+        return List.of("/v1/fills", "/v1/busts", "/v1/corrections")
+                .contains(input.get("path").asText());
     }
 
     private void dismissUncheckedRepeats(List<String> accounts) throws Exception {

@@ -9,7 +9,7 @@ import org.shortfall.model.Token;
 /**
  * What became of an input.
  *
- * @param reason why it was refused, why a duplicate may be no copy of its original, or which terms of a saved row later ones supersede; otherwise empty
+ * @param reason why it was refused or is a conflict, or which terms of a saved row later ones supersede; otherwise empty
  * @param token covers the input, or the original that it repeats
  * @param resent the client had to send the input again, which seldom makes it a {@link Outcome#DUPLICATE} of itself: only
  *     if the node that answered had caught up from a snapshot between the copies
@@ -30,9 +30,14 @@ public record Ack(
         return new Ack(Outcome.REFUSED, reason, token, null);
     }
 
-    /** Its identity is taken and it was not applied, but it may be new: the original is no longer known, or has another time. */
+    /**
+     * Its number is taken and it was not applied. It may be a copy or a new input, because the original is no longer known or has
+     * another time. The outcome is {@link Outcome#CONFLICT}, or {@link Outcome#DUPLICATE} until version 8 is active.
+     */
     public boolean isUncompared() {
-        return outcome == Outcome.DUPLICATE && !reason.isEmpty();
+        return outcome == Outcome.DUPLICATE
+                ? !reason.isEmpty()
+                : outcome == Outcome.CONFLICT && reason.startsWith(Outcome.POSSIBLE_COPY);
     }
 
     /** It was refused only because a later input stands, such as a later price. Sending it again won't change that. */

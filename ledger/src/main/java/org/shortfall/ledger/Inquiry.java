@@ -51,6 +51,7 @@ public final class Inquiry {
             boolean mayChangeState = question.input() instanceof Amendment
                     || (question.input() instanceof CashMovement cash && cash.purpose() != null);
             if (!mayChangeState && Identities.isRepeatOf(original, question.fingerprint(), question.stated())) {
+                outcomes.set(row, Outcome.DUPLICATE);
                 reasons.remove(row);
             } else {
                 journaledRows.add(row);

@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -84,12 +85,12 @@ class ComparisonTest {
     }
 
     @Test
-    void aCopyThatIsDatedAnewIsADuplicateWithAReason() {
+    void aCopyThatIsDatedAnewIsAConflictWithAReason() {
         start(Version.CURRENT, new Fill("venue", 1, "A", "", "ACME", 1, ONE, Desk.SECOND));
         age();
         Applied receipt = send(new Fill("venue", 1, "A", "", "ACME", 1, ONE, 600 * Desk.SECOND));
-        assertThat(receipt.outcomes()).containsExactly(DUPLICATE);
-        assertThat(receipt.reasons().get(0)).contains("another time");
+        assertThat(receipt.outcomes()).containsExactly(CONFLICT);
+        assertThat(receipt.reasons().get(0)).startsWith(Outcome.POSSIBLE_COPY).contains("another time");
         assertThat(rig.margin("A").reasons()).map(Reason::cause).contains(Reason.Cause.UNCHECKED_REPEAT);
     }
 
@@ -180,20 +181,18 @@ class ComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without its original, a new fill under an old number looks like a resend",
-            withExceptions = AssertionError.class)
     void withNoOriginalANewFillUnderAnOldNumberIsNoDuplicate() {
         start(Version.CURRENT, FILL);
         age();
         indexIsLost = true;
 
-        assertThat(send(fill(1, "A", "ACME", 99, 49)).outcomes()).doesNotContain(DUPLICATE);
+        assertThat(send(fill(1, "A", "ACME", 99, 49)).outcomes()).containsExactly(CONFLICT);
+        assertThat(rig.margin("A").incomplete()).isTrue();
     }
 
     @Test
     void withNoOriginalTheReplySaysSoAndNoBustIsBooked() {
-        start(Version.CURRENT, FILL);
+        start(Version.V7, FILL);
         age();
         indexIsLost = true;
         Applied receipt = send(fill(1, "A", "ACME", 99, 49), bust(1, FILL));

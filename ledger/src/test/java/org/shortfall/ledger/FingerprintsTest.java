@@ -79,13 +79,26 @@ class FingerprintsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Version 4 saved only 32 bits of a fingerprint", withExceptions = AssertionError.class)
     void otherFiguresUnderANumberOfVersion4AreAConflict() {
         rig = opened(Version.V4);
         send(fill(0));
         rig.apply(new Activation(Version.CURRENT));
 
         assertThat(send(fill(1))).isEqualTo(CONFLICT);
+        assertThat(rig.margin("A").incomplete()).isTrue();
+    }
+
+    @Test
+    void noInputOfVersion4CanBeProvedACopyAndItsFillCanStillBeBusted() {
+        rig = opened(Version.V4);
+        Fill busted = new Fill("venue", 3, "A", "", "X", 1, ONE, 1);
+        FillBust bust = new FillBust("desk", 1, busted);
+        assertThat(List.of(send(fill(0)), send(cash(0)), send(busted), send(bust))).containsOnly(SAVED);
+        rig.apply(new Activation(Version.CURRENT));
+
+        assertThat(List.of(send(fill(0)), send(cash(1)), send(bust))).containsOnly(CONFLICT);
+        assertThat(send(new FillBust("desk", 2, fill(0)))).isEqualTo(SAVED);
+        assertThat(send(new FillBust("desk", 2, fill(0)))).isEqualTo(DUPLICATE);
     }
 
     private static List<Long> alike(LongUnaryOperator fingerprint) {

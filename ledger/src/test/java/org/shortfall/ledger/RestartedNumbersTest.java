@@ -39,7 +39,7 @@ class RestartedNumbersTest {
     enum Seen {
         SAVED,
         DUPLICATE,
-        /** A duplicate with a reason, which flags its account. */
+        /** A possible copy, which flags its account. It is a conflict, or a duplicate with a reason before version 8. */
         DOUBTED
     }
 
@@ -56,7 +56,7 @@ class RestartedNumbersTest {
     }
 
     @Test
-    void theSameFiguresOnAnotherDayAreADoubtedDuplicate() {
+    void theSameFiguresOnAnotherDayAreDoubted() {
         assertThat(List.of(fill(TUESDAY_NS), cash(TUESDAY_NS))).containsOnly(DOUBTED);
         assertThat(rig.margin("A").incomplete()).isTrue();
         assertThat(Identities.isRepeatOf(
@@ -67,7 +67,6 @@ class RestartedNumbersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A fill's time is no part of its content", withExceptions = AssertionError.class)
     void aNewFillWithAnOldNumberAndTheSameFiguresIsNoDuplicate() {
         assertThat(rig.apply(new Fill("venue", 1, "A", "", "X", 1, ONE, TUESDAY_NS))
                         .outcomes())
@@ -75,14 +74,14 @@ class RestartedNumbersTest {
     }
 
     @Test
-    void theSameFiguresTenMinutesLaterAreADoubtedDuplicate() {
+    void theSameFiguresTenMinutesLaterAreDoubted() {
         long laterNs = MONDAY_NS + Duration.ofMinutes(10).toNanos();
 
         assertThat(List.of(fill(laterNs), cash(laterNs))).containsOnly(DOUBTED);
     }
 
     @Test
-    void theSameFiguresAMinuteLaterAreADoubtedDuplicate() {
+    void theSameFiguresAMinuteLaterAreDoubted() {
         assertThat(fill(MONDAY_NS + Duration.ofMinutes(1).toNanos())).isEqualTo(DOUBTED);
     }
 
@@ -117,7 +116,7 @@ class RestartedNumbersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED"})
+    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED", "V7, DOUBTED", "V8, DOUBTED"})
     void aRepeatWithNoTimeOrOneOfItsSendingMayBeNew(Version version, Seen outcome) {
         start(version);
         assertThat(List.of(fill(MONDAY_NS), cash(MONDAY_NS))).containsOnly(SAVED);
@@ -141,7 +140,7 @@ class RestartedNumbersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED"})
+    @CsvSource({"V5, DUPLICATE", "V6, DOUBTED", "V7, DOUBTED", "V8, DOUBTED"})
     void soMayAnExerciseOfAnotherDay(Version version, Seen outcome) {
         start(version);
         rig.apply(Instrument.option("C", Kind.CALL, ONE, "X", ONE), new OpeningPosition("A", "", "C", 2));
@@ -239,10 +238,12 @@ class RestartedNumbersTest {
         if (receipt.outcomes().getFirst() == Outcome.SAVED) {
             return SAVED;
         }
-        assertThat(receipt.outcomes()).containsExactly(Outcome.DUPLICATE);
         if (receipt.reasons().isEmpty()) {
+            assertThat(receipt.outcomes()).containsExactly(Outcome.DUPLICATE);
             return DUPLICATE;
         }
+        assertThat(receipt.outcomes())
+                .containsExactly(rig.ledger.version().has(Version.V8) ? Outcome.CONFLICT : Outcome.DUPLICATE);
         assertThat(rig.margin("A").reasons()).map(Reason::cause).contains(Reason.Cause.UNCHECKED_REPEAT);
         return DOUBTED;
     }

@@ -434,7 +434,7 @@ class ValuesInTimeTest {
         Purpose stated = purpose == null ? null : Purpose.valueOf(purpose.toUpperCase(Locale.ROOT));
 
         assertThat(desk.send(new CashMovement("bank", 1, "A", BigDecimal.TEN, "EUR", timeS * SECOND, stated)))
-                .isEqualTo(Outcome.DUPLICATE);
+                .isEqualTo(flags ? Outcome.CONFLICT : Outcome.DUPLICATE);
         assertThat(flags().contains(Cause.UNCHECKED_REPEAT)).isEqualTo(flags);
     }
 

@@ -76,7 +76,7 @@ class FillIndexTest {
             played.c.start();
             played.simulation.awaitServing();
             Receipt receipt = send(played.a, old(nextOld, 2), new FillBust("busts", nextOld, old(nextOld, 1)));
-            assertThat(receipt.outcomes()).containsExactly(DUPLICATE, REFUSED);
+            assertThat(receipt.outcomes()).containsExactly(CONFLICT, REFUSED);
             assertThat(receipt.reasons().values()).hasSize(2).allMatch(reason -> reason.contains("could not compare"));
             // Nobody has anything to give, so nobody waits.
             played.simulation.machines.forEach(this::awaitReady);

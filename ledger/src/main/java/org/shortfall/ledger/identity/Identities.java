@@ -55,27 +55,41 @@ public final class Identities {
     /** The same for an input that may state its time. */
     public IdentityMatch judge(int source, long sequence, long fingerprint, StatedTime stated) {
         IdentityMatch seen = judge(source, sequence, fingerprint);
-        return seen == IdentityMatch.SAME ? byTime(source, sequence, stated) : seen;
+        return seen == IdentityMatch.SAME ? judgeCopy(source, sequence, fingerprint, stated) : seen;
     }
 
-    /** For an original that a fill index has found. */
+    /** Whether an input is proved to be a copy of this original. A fingerprint of only 32 bits proves nothing. */
     public static boolean isRepeatOf(Original original, long fingerprint, StatedTime stated) {
         return original instanceof Original.Saved saved
-                && Original.matches(saved.fingerprint(), fingerprint)
+                && saved.fingerprint() == fingerprint
                 && !stated.differsFrom(saved.timeNs());
     }
 
-    /** For an input whose content is its original's. */
-    public IdentityMatch byTime(int source, long sequence, StatedTime stated) {
-        return stated.rule() != StatedTime.Rule.NOT_COMPARED && stated.differsFrom(timeNs(source, sequence))
-                ? IdentityMatch.REDATED
+    /** For an input whose content matches as much of its original's fingerprint as was saved, perhaps under another symbol. */
+    public IdentityMatch judgeCopy(int source, long sequence, long fingerprint, StatedTime stated) {
+        Original.Saved saved = original(source, sequence) instanceof Original.Saved found ? found : null;
+        if (stated.rule() != StatedTime.Rule.NOT_COMPARED
+                && stated.differsFrom(saved == null ? Original.NO_TIME : saved.timeNs())) {
+            return IdentityMatch.REDATED;
+        }
+        return saved != null && isTooShortToProve(saved.fingerprint(), fingerprint)
+                ? IdentityMatch.UNKNOWN
                 : IdentityMatch.SAME;
+    }
+
+    /** Versions before 5 saved 32 bits of a fingerprint, which other content can share. */
+    public boolean isTooShortToProve(long saved, long fingerprint) {
+        return saved != fingerprint
+                && !Original.isWide(saved)
+                && rules.test(RuleChange.ONLY_PROVED_COPIES_ARE_DUPLICATES);
     }
 
     /** Whether this was among the latest inputs that the shard saved. It still knows those once their source is closed. */
     public boolean hasJustSaved(int source, long sequence, long fingerprint, StatedTime stated) {
-        Original found = originals.find(source, sequence);
-        return found != null && isRepeatOf(found, fingerprint, stated);
+        return originals.find(source, sequence) instanceof Original.Saved saved
+                && Original.matches(saved.fingerprint(), fingerprint)
+                && !isTooShortToProve(saved.fingerprint(), fingerprint)
+                && !stated.differsFrom(saved.timeNs());
     }
 
     /** Whether the number is taken, by this shard or another. */

@@ -11,7 +11,7 @@ public enum IdentityMatch {
     ELSEWHERE,
     /** The number is taken, and only a fill index can say by what. */
     INDEXED,
-    /** The number is taken, and nothing says by what. */
+    /** The number is taken, and what is left of its original is not enough to compare with. */
     UNKNOWN,
     CLOSED
 }

@@ -20,7 +20,6 @@ final class AccountHistory {
     private long conflictAt = UNACKNOWLEDGED;
 
     /** None of its fills is at or before this position. */
-    private long untouchedAt;
 
     AccountHistory(Probe probe, Violations findings) {
         this.probe = probe;
@@ -45,8 +44,7 @@ final class AccountHistory {
         return acknowledgedBy(UNACKNOWLEDGED - 1);
     }
 
-    void onSent(ProbeFill fill, long newestPosition) {
-        untouchedAt = sent == 0 ? newestPosition : untouchedAt;
+    void onSent(ProbeFill fill) {
         sent |= fill.bit();
         alteredSent |= fill.altered();
     }
@@ -55,7 +53,7 @@ final class AccountHistory {
     void onAcknowledged(ProbeFill fill, Outcome outcome, long position, boolean owed, String where) {
         boolean savedAgain = outcome == Outcome.SAVED && (owed || (calledSaved & fill.bit()) != 0);
         findings.require(
-                !savedAgain && isPossible(fill, outcome, position),
+                !savedAgain && isPossible(fill, outcome),
                 Promise.SAVED,
                 () -> fill + " was answered " + outcome + (savedAgain ? " again" : "") + " at " + position + where);
         calledSaved |= outcome == Outcome.SAVED ? fill.bit() : 0;
@@ -104,11 +102,10 @@ final class AccountHistory {
                         + where);
     }
 
-    private boolean isPossible(ProbeFill fill, Outcome outcome, long position) {
+    private static boolean isPossible(ProbeFill fill, Outcome outcome) {
         if (!fill.altered()) {
             return outcome == Outcome.SAVED || outcome == Outcome.DUPLICATE;
         }
-        boolean mayHaveForgottenContent = !probe.hasTextIds() && position - untouchedAt > Identities.LEAST_REACH;
-        return outcome == Outcome.CONFLICT || (outcome == Outcome.DUPLICATE && mayHaveForgottenContent);
+        return outcome == Outcome.CONFLICT;
     }
 }

@@ -92,7 +92,7 @@ public final class Judge {
     public synchronized Sending onSent(ProbeFill fill) {
         AccountHistory history = historyOf(fill.probe());
         long newestPosition = shardOf(fill.probe()).newestPosition();
-        history.onSent(fill, newestPosition);
+        history.onSent(fill);
         return new Sending(fill, (history.acknowledged() & fill.bit()) != 0, newestPosition);
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.bookings;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.core.Verdict;
@@ -51,7 +52,7 @@ public final class Repeats {
             case DIFFERENT -> conflict(id, input);
             case ELSEWHERE ->
                 state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
-            case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
+            case INDEXED -> unproved(NOT_COMPARED, question(id, fingerprint, input));
             case UNKNOWN -> unchecked(id, input);
             case CLOSED -> ofClosedSource(id, fingerprint, input);
         };
@@ -111,23 +112,30 @@ public final class Repeats {
     }
 
     /** It may be a new trade under an old number. */
-    private Verdict unchecked(NumberedId id, Input.ForAccount input) {
+    Verdict unchecked(NumberedId id, Input.ForAccount input) {
         if (state.versions.has(RuleChange.UNCHECKED_REPEATS_FLAGGED)) {
             state.doubts.raise(accountOf(input), wholeReason(Reason.Cause.UNCHECKED_REPEAT, id, input));
         }
-        return new Verdict(Outcome.DUPLICATE, NOT_COMPARED);
+        return unproved(NOT_COMPARED, null);
     }
 
-    /** Its time is no part of its content, so it is a duplicate. But its source's numbers may have started again. */
+    /** A sender takes {@code duplicate} to mean that its input is booked, so that outcome needs proof. */
+    private Verdict unproved(String reason, @Nullable Question question) {
+        return state.versions.has(RuleChange.ONLY_PROVED_COPIES_ARE_DUPLICATES)
+                ? new Verdict(Outcome.CONFLICT, Outcome.POSSIBLE_COPY + reason, question)
+                : new Verdict(Outcome.DUPLICATE, reason, question);
+    }
+
+    /** It has its original's figures and another time, so its source's numbers may have started again. */
     private Verdict redated(NumberedId id, Input.ForAccount input) {
         StoredReason reason = withWholeContent(Reason.Cause.UNCHECKED_REPEAT, id, input);
         if (stated(input).isUndated()) {
             state.doubts.raise(accountOf(input), reason.withDetail(Wording.REPEATED_WITH_NO_TIME, reason.detail()));
-            return new Verdict(Outcome.DUPLICATE, WITH_NO_TIME);
+            return unproved(WITH_NO_TIME, null);
         }
         Instant time = Times.toInstant(stated(input).timeNs());
         state.doubts.raise(accountOf(input), reason.withDetail(Wording.AT_ANOTHER_TIME, reason.detail(), time));
-        return new Verdict(Outcome.DUPLICATE, AT_ANOTHER_TIME);
+        return unproved(AT_ANOTHER_TIME, null);
     }
 
     private int accountOf(Input.ForAccount input) {

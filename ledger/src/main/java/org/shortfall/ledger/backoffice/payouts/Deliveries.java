@@ -77,7 +77,7 @@ public final class Deliveries {
                         .mapToLong(underName)
                         .anyMatch(other ->
                                 state.identities.judge(source, delivery.sequence(), other) == IdentityMatch.SAME)) {
-            seen = state.identities.byTime(source, delivery.sequence(), stated);
+            seen = state.identities.judgeCopy(source, delivery.sequence(), fingerprint, stated);
         }
         if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, delivery.id(), fingerprint, delivery);
