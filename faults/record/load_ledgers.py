@@ -466,6 +466,7 @@ def configure(c: Cluster) -> None:
     second_copy = ["both", "--sender", "BOTH", "--target", venue.SECOND_TARGET] + ["--copy", "backup"] * c.upgraded
     for words in [[source, "--sender", sender] for sender, source in SOURCES.items()] + [second_copy]:
         declared = ["--resends", "true", "--hours", venue.hours_of(words[2])] * c.upgraded
+        declared += ["--trades-from", "first-logon"] * ("--trades-from" in c.cli("fix-session", "--help").stdout)
         done = c.cli("fix-session", *words, *declared)
         assert done.returncode == 0, done
 

@@ -17,7 +17,7 @@ from typing import Any
 
 import lossy_venue
 import margin_model
-from rig import Cluster, HERE, Json, iso, now, python_client, until
+from rig import Cluster, HERE, ROOT, Json, iso, now, python_client, until
 from stage import H, R, args, c, new, rnd, spawn
 
 
@@ -619,6 +619,7 @@ def configure(c: Cluster) -> None:
         for i, sender in enumerate(VENUES):
             toml.write(
                 f'\n[[fix_sessions]]\nsource = "{sender.lower()}"\nsender_comp_id = "{sender}"\nresends = true\nhours = "{["always", "none"][i % 2]}"\naccounts = ["{sender}-*"]\n'
+                + 'trades_from = "first-logon"\n' * (c.first_build == ROOT)
             )
 
 

@@ -1,5 +1,9 @@
 package org.shortfall.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
@@ -81,6 +85,24 @@ final class FixSessionCommand extends Subcommand {
             description = "An option that is named by a month alone is that month's standard expiry.")
     private @Nullable Boolean monthlyOptions;
 
+    @Option(
+            names = "--trades-from",
+            paramLabel = "TIME",
+            description =
+                    "From when it may make reports: a time with its offset, or first-logon if it makes none before "
+                            + "it has logged on. Default: now.")
+    private @Nullable String tradesFrom;
+
+    @Option(
+            names = "--source-tag",
+            paramLabel = "TAG",
+            description =
+                    "For a hub, the tag that names each report's broker, such as 115. Its value extends the source.")
+    private @Nullable Integer sourceTag;
+
+    @Option(names = "--test-session", description = "Accept a Logon with TestMessageIndicator (464) = Y.")
+    private @Nullable Boolean testSession;
+
     @ArgGroup(exclusive = false, heading = "To dial a counterparty that does not connect by itself:%n")
     private @Nullable DialOptions dialOptions;
 
@@ -89,7 +111,13 @@ final class FixSessionCommand extends Subcommand {
         ClusterFolder folder = cluster.open();
         FixSession session = new FixSession(source, version, sender, target, null, null, null, null, null)
                 .withDelivery(copy, resends, hours, holidays, accounts)
-                .withReports(spreads, monthlyOptions);
+                .withReports(spreads, monthlyOptions)
+                .withCounterparty(
+                        sourceTag,
+                        requireNonNullElse(
+                                tradesFrom,
+                                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString()),
+                        testSession);
         FixDial dial = dialOptions == null ? null : dialOptions.toDial(folder);
         ClusterFolder.save(folder.path(), folder.config().withFixSession(session.withDial(dial)));
         if (dial == null) {

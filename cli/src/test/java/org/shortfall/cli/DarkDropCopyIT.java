@@ -116,7 +116,8 @@ class DarkDropCopyIT {
                 "--resends",
                 "true",
                 "--hours",
-                "none");
+                "none",
+                "--trades-from=first-logon");
         wan = closedAtTheEnd(WanProxy.start(ClusterFolder.open(cluster.path), WanProfile.KESTREL));
         assertThat(wan.folder().config().shardOf("FUND"))
                 .isNotEqualTo(wan.folder().config().shardOf("BEAR"));

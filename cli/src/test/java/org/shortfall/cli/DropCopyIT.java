@@ -36,14 +36,14 @@ class DropCopyIT {
     @BeforeAll
     static void start() throws Exception {
         nodes = new UpCluster(folder, 1);
-        nodes.output("fix-session", "old", "--resends=true", "--hours=none", "--sender", "OLD", "--fix-version", "4.2");
-        nodes.output("fix-session", "new", "--resends=true", "--hours=none", "--sender", "NEW");
+        nodes.output("fix-session", "old", "--resends=true", "--hours=none", "--trades-from=first-logon", "--sender", "OLD", "--fix-version", "4.2");
+        nodes.output("fix-session", "new", "--resends=true", "--hours=none", "--trades-from=first-logon", "--sender", "NEW");
         Path password = Files.writeString(nodes.path.resolve("exchange.password"), "sesame");
         nodes.output(
                 "fix-session",
                 "exchange",
                 "--resends=true",
-                "--hours=none",
+                "--hours=none", "--trades-from=first-logon",
                 "--sender",
                 "EXCHANGE",
                 "--host",

@@ -174,7 +174,8 @@ class UpgradeIT {
                 // The release kept no opening quantity, so only that of a holding which has not moved can be compared.
                 assertThat(reply.findValuesAsText("status")).containsOnly("duplicate", "conflict");
             } else if (isCash || (version.compareTo("0.5.0") < 0 && isOfTrades(input))) {
-                // The cash had no time, and those releases kept 32 bits of a fingerprint, so each of these could be new.
+                // The cash had no time, and those releases kept 32 bits of a fingerprint, so each of these could be
+                // new.
                 assertThat(reply.findValuesAsText("status")).containsOnly("conflict");
                 assertThat(reply.findValuesAsText("reason"))
                         .hasSize(rows.size())

@@ -15,6 +15,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Scope;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
@@ -112,7 +113,7 @@ final class ClusterClient implements ShortfallClient {
                     (from, to, acks) -> dispatcher.submit(rows, from, to, sending, withAnswers, acks));
             return;
         }
-        List<Input> all = List.copyOf(given);
+        List<Input> all = given.stream().map(SourceGap::ifNamesNoAccount).toList();
         List<String> parted = FlaggedLoad.partedAccounts(all, inputs.maxRun()).stream()
                 .filter(account -> !OpenLoads.has(this, account))
                 .toList();

@@ -38,6 +38,10 @@ import org.shortfall.model.SessionHours;
  * @param accounts the only accounts that trade on it, if that is known. A name that ends in {@code *} is a prefix
  * @param spreads the form in which it reports a multileg trade: {@code legs}, {@code summaries} or {@code both}
  * @param monthlyOptions whether an option that is named by a month alone is that month's standard expiry
+ * @param sourceTag the tag whose value {@linkplain SessionDeclarations#extend extends the source}, if the session carries several firms'
+ *     ExecIDs. Zero states that its ExecIDs are unique whoever the reports are sent for
+ * @param tradesFrom see {@link SessionDeclarations.Declaration}
+ * @param testSession whether it accepts a Logon that says that the connection is a test
  * @param dial how to reach a counterparty that waits to be called
  */
 public record FixSession(
@@ -59,6 +63,9 @@ public record FixSession(
         @Nullable List<String> accounts,
         @Nullable String spreads,
         @Nullable Boolean monthlyOptions,
+        @Nullable Integer sourceTag,
+        @Nullable String tradesFrom,
+        @Nullable Boolean testSession,
         @Nullable FixDial dial) {
     public static final String DEFAULT_VERSION = "4.4";
     public static final String DEFAULT_TARGET = "SHORTFALL";
@@ -98,7 +105,8 @@ public record FixSession(
         if (copy != null) {
             Limits.name(label + "'s copy", copy);
         }
-        checkHours(label, hours, requireNonNullElse(holidays, List.of()));
+        checkHours(label, hours, requireNonNullElse(holidays, List.of()), tradesFrom);
+        Checks.require(sourceTag == null || sourceTag >= 0, label + "'s source_tag is not a tag");
         if (accounts != null) {
             Limits.whole("the number of " + label + "'s accounts", accounts.size(), 1, MOST_LISTED);
             accounts.forEach(name -> Limits.name("each of " + label + "'s accounts", name));
@@ -108,10 +116,12 @@ public record FixSession(
                 label + " has spreads '" + spreads + "', not legs, summaries or both");
     }
 
-    private static void checkHours(String label, @Nullable String hours, List<String> holidays) {
+    private static void checkHours(
+            String label, @Nullable String hours, List<String> holidays, @Nullable String tradesFrom) {
         Limits.whole("the number of " + label + "'s holidays", holidays.size(), 0, MOST_LISTED);
         try {
             var _ = SessionHours.parse(requireNonNullElse(hours, SessionHours.ALWAYS), holidays);
+            var _ = SessionDeclarations.Declaration.parseStart(tradesFrom);
         } catch (InvalidInputException e) {
             throw new InvalidInputException(label + "'s " + e.getMessage());
         }
@@ -124,6 +134,14 @@ public record FixSession(
 
     public boolean hasMonthlyOptions() {
         return Boolean.TRUE.equals(monthlyOptions);
+    }
+
+    public boolean extendsSource() {
+        return sourceTag != null && sourceTag != 0;
+    }
+
+    public boolean isTestSession() {
+        return Boolean.TRUE.equals(testSession);
     }
 
     public boolean isKnownToResend() {
@@ -157,7 +175,9 @@ public record FixSession(
                     case LEGS -> null;
                     case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
                     case BOTH -> SessionDeclarations.Declaration.BOTH;
-                });
+                },
+                tradesFrom,
+                extendsSource());
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */
@@ -189,6 +209,9 @@ public record FixSession(
                 null,
                 true,
                 SessionHours.NONE,
+                null,
+                null,
+                null,
                 null,
                 null,
                 null,
@@ -239,6 +262,47 @@ public record FixSession(
         return with(copy, resends, hours, holidays, accounts, newSpreads, newMonthlyOptions, dial);
     }
 
+    /** With what an operator states about the counterparty, beyond how it delivers and words its reports. */
+    public FixSession withCounterparty(
+            @Nullable Integer newSourceTag, @Nullable String newTradesFrom, @Nullable Boolean newTestSession) {
+        return with(source, newSourceTag, newTradesFrom, newTestSession);
+    }
+
+    /** The session as it applies to the reports that have this value in its {@link #sourceTag}. */
+    public FixSession forSender(String value) {
+        return with(SessionDeclarations.extend(source, value), sourceTag, tradesFrom, testSession);
+    }
+
+    private FixSession with(
+            String newSource,
+            @Nullable Integer newSourceTag,
+            @Nullable String newTradesFrom,
+            @Nullable Boolean newTestSession) {
+        return new FixSession(
+                newSource,
+                fixVersion,
+                senderCompId,
+                targetCompId,
+                account,
+                instrumentTag,
+                bookTag,
+                timeZone,
+                dictionary,
+                priceScale,
+                priceScales,
+                copy,
+                resends,
+                hours,
+                holidays,
+                accounts,
+                spreads,
+                monthlyOptions,
+                newSourceTag,
+                newTradesFrom,
+                newTestSession,
+                dial);
+    }
+
     private FixSession with(
             @Nullable String newCopy,
             @Nullable Boolean newResends,
@@ -267,6 +331,9 @@ public record FixSession(
                 newAccounts,
                 newSpreads,
                 newMonthlyOptions,
+                sourceTag,
+                tradesFrom,
+                testSession,
                 newDial);
     }
 
@@ -296,6 +363,10 @@ public record FixSession(
                     seen.add(label),
                     label + " is listed twice. A second copy needs another sender_comp_id or target_comp_id");
             for (FixSession other : sessions) {
+                Checks.require(
+                        !session.isCopiedBy(other) || session.extendsSource() == other.extendsSource(),
+                        "either every copy of FIX source %s or none must name a source_tag, or each trade would be booked twice"
+                                .formatted(session.source));
                 Checks.require(
                         !session.isCopiedBy(other)
                                 || session.accountsOfCopy(sessions).equals(other.accountsOfCopy(sessions)),

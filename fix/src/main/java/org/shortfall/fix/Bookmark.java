@@ -62,6 +62,7 @@ record Bookmark(
                 0,
                 0,
                 origin,
+                null,
                 null);
     }
 

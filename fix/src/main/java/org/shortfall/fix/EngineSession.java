@@ -13,10 +13,12 @@ import quickfix.field.BeginSeqNo;
 import quickfix.field.BeginString;
 import quickfix.field.BusinessRejectReason;
 import quickfix.field.BusinessRejectRefID;
+import quickfix.field.DeliverToCompID;
 import quickfix.field.EndSeqNo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.OnBehalfOfCompID;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 import quickfix.field.RefTagID;
@@ -70,6 +72,11 @@ record EngineSession(Session session) {
         message.setString(RefMsgType.FIELD, rejected.type().isEmpty() ? MsgType.EXECUTION_REPORT : rejected.type());
         message.setInt(BusinessRejectReason.FIELD, BusinessRejectReason.OTHER);
         message.setString(Text.FIELD, SessionLog.printable(reason));
+        String broker = rejected.field(OnBehalfOfCompID.FIELD);
+        if (!broker.isEmpty()) {
+            // A hub routes the reject by this field.
+            message.getHeader().setString(DeliverToCompID.FIELD, broker);
+        }
         if (!refId.isEmpty()) {
             message.setString(BusinessRejectRefID.FIELD, refId);
         }

@@ -2,6 +2,7 @@ package org.shortfall.fix;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
@@ -26,12 +27,12 @@ record Status(
         return state == State.ABANDONED || state == State.DROPPED || state == State.LOGGED_OUT;
     }
 
-    Status with(SessionBookmark.Tally tally) {
+    Status with(UnaryOperator<SessionBookmark> change) {
         return new Status(
                 connection,
                 serial,
                 state,
-                bookmark.with(tally),
+                change.apply(bookmark),
                 continues,
                 madeNs,
                 heardNs,

@@ -27,11 +27,14 @@ import org.shortfall.cluster.NodeConfig;
 class DoorTest {
     private static final FixSession SESSION = FixSession.of("door", "4.4", "DOOR");
 
+    private static final FixSession TEST_SESSION =
+            FixSession.of("trial", "4.4", "TRIAL").withCounterparty(null, null, true);
+
     private static FixCluster cluster;
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        cluster = new FixCluster(folder, false, List.of(SESSION));
+        cluster = new FixCluster(folder, false, List.of(SESSION, TEST_SESSION));
     }
 
     @AfterAll
@@ -62,6 +65,20 @@ class DoorTest {
                 .doesNotContainIgnoringCase(
                         "sesame", HexFormat.ofDelimiter(" ").formatHex("sesame".getBytes(ISO_8859_1)))
                 .contains("BodyLength (9)");
+    }
+
+    @Test
+    void aTestLogonIsAnsweredOnlyInATestSession() throws Exception {
+        assertThat(answersTestLogon(SESSION)).isFalse();
+        assertThat(answersTestLogon(TEST_SESSION)).isTrue();
+    }
+
+    private static boolean answersTestLogon(FixSession session) throws IOException {
+        String logon = RawVenue.frame(session, 1, "A", "98=0|108=30|464=Y|554=" + cluster.folder.adminToken() + "|");
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write(logon.getBytes(ISO_8859_1));
+            return socket.getInputStream().read() != -1;
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.SECOND_COPY;
@@ -8,13 +9,16 @@ import static org.shortfall.model.SessionHours.ALWAYS;
 import static org.shortfall.model.SessionHours.NONE;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.model.Version;
 
 /** A time counts as received only if an unbroken sequence spans it. Simulated time starts at 15:00 UTC on a Tuesday. */
@@ -25,13 +29,16 @@ class ProvedHoursTest {
     private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
     private SimulatedCluster cluster = new SimulatedCluster(time);
 
+    private @Nullable String tradesFrom = Declaration.FIRST_LOGON;
+
     @AfterEach
     void close() {
         cluster.close();
     }
 
     private ModelVenue declare(FixSession template, boolean resends, String hours) {
-        FixSession session = template.withDelivery(template.copy(), resends, hours, null, null);
+        FixSession session = template.withDelivery(template.copy(), resends, hours, null, null)
+                .withCounterparty(null, tradesFrom, null);
         cluster.declare(session);
         return new ModelVenue(time, session, resends);
     }
@@ -106,17 +113,50 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A session that has not been missed is new, and its record begins at its first Logon",
-            withExceptions = AssertionError.class)
     void evenIfTheSessionWasNeverDue() {
+        tradesFrom = time.now().toString();
         discardAReportBeforeTheFirstLogon(NONE, A_WHILE);
     }
 
     @Test
-    @ExpectedToFail(value = "A session has 4 s to log on once it is declared", withExceptions = AssertionError.class)
     void orHasOnlyJustBeenDeclared() {
+        tradesFrom = null;
         discardAReportBeforeTheFirstLogon(ALWAYS, Duration.ZERO);
+    }
+
+    /** The session is declared at 15:00 and logs on 10 s later. */
+    @ParameterizedTest
+    @CsvSource({
+        "none, 60, true",
+        "always, 60, true",
+        "none, 5, false",
+        "Mon-Fri 16:00-17:00 UTC, -60, true",
+        "Mon-Fri 16:00-17:00 UTC, , true",
+        "Mon-Fri 13:00-14:00 UTC, -7200, false"
+    })
+    void aFirstLogonIsALossOnlyIfTheVenueMayHaveTradedSinceItsStatedStart(
+            String hours, @Nullable Integer startS, boolean isQuiet) {
+        tradesFrom = startS == null ? null : time.now().plusSeconds(startS).toString();
+        ModelVenue venue = declare(SESSION, true, hours);
+        time.pass(A_WHILE);
+        logOn(venue, "a1");
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(isQuiet);
+        cluster.dismiss("reset-V");
+        time.pass(Duration.ofMinutes(1));
+        assertQuietAndExact();
+    }
+
+    @Test
+    void version7TrustedAFirstLogonThatWasNotOverdue() {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V7);
+        tradesFrom = null;
+        ModelVenue venue = declare(SESSION, true, ALWAYS);
+        time.pass(Duration.ofMillis(300));
+        logOn(venue, "a1");
+        cluster.shards.forEach(LedgerShard::upgrade);
+        time.pass(A_WHILE);
+        assertQuietAndExact();
     }
 
     private void discardAReportBeforeTheFirstLogon(String hours, Duration away) {
@@ -128,8 +168,11 @@ class ProvedHoursTest {
         cluster.assertFlagged();
     }
 
-    @Test
-    void anAbsenceThatWasDismissedDoesNotReturnAtTheFirstLogon() {
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = Declaration.FIRST_LOGON)
+    void anAbsenceThatWasDismissedDoesNotReturnAtTheFirstLogon(@Nullable String start) {
+        tradesFrom = start;
         ModelVenue venue = declare(SESSION, true, ALWAYS);
         time.pass(A_WHILE);
         cluster.dismiss("absent-V");
@@ -263,9 +306,6 @@ class ProvedHoursTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A copy shows itself to be partial only by lacking a fill that the other brings",
-            withExceptions = AssertionError.class)
     void norIfItFirstLacksOneAfterTheOtherHasFailed() {
         ModelVenue first = declare(SESSION, true, NONE);
         ModelVenue second = declare(SECOND_COPY, true, NONE);
@@ -302,6 +342,7 @@ class ProvedHoursTest {
         logOn(second, "c1");
         if (ranThrough) {
             logOn(first, "a1");
+            IntStream.range(0, 60).forEach(_ -> trade(first, second));
         }
         trade(first, second);
         second.logOut();

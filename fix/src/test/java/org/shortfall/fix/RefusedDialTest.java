@@ -44,28 +44,35 @@ class RefusedDialTest {
                 assertThat(refuse(venue, session, "A week's first Logon must have sequence number 1"))
                         .doesNotContain("|34=1|");
                 assertThat(refuse(venue, session, "Closed")).contains("|34=1|");
+
+                String fromTest = RawVenue.frame(session, 1, "A", "98=0|108=30|464=Y|");
+                assertThat(answerUntilHeard(venue, fromTest)).contains("|35=A|").doesNotContain("|35=1|");
             }
         }
     }
 
     /** Answers the next Logon with a Logout, and returns that Logon. */
     private static String refuse(ServerSocket venue, FixSession session, String text) throws IOException {
-        String logon = answer(venue, session, text);
+        return answerUntilHeard(venue, RawVenue.frame(session, 1, "5", "58=" + text + "|"));
+    }
+
+    /** Returns all that the node sends before it closes the connection. */
+    private static String answerUntilHeard(ServerSocket venue, String reply) throws IOException {
+        String logon = answer(venue, reply);
         // The engine may drop one call before its Logon, while it is still ending the last one.
-        logon = logon.isEmpty() ? answer(venue, session, text) : logon;
+        logon = logon.isEmpty() ? answer(venue, reply) : logon;
         assertThat(logon).contains("|35=A|");
         return logon;
     }
 
-    private static String answer(ServerSocket venue, FixSession session, String text) throws IOException {
+    private static String answer(ServerSocket venue, String reply) throws IOException {
         try (Socket call = venue.accept()) {
             call.setSoTimeout(30_000);
             int first = call.getInputStream().read();
             if (first < 0) {
                 return "";
             }
-            call.getOutputStream()
-                    .write(RawVenue.frame(session, 1, "5", "58=" + text + "|").getBytes(ISO_8859_1));
+            call.getOutputStream().write(reply.getBytes(ISO_8859_1));
             return ((char) first + new String(call.getInputStream().readAllBytes(), ISO_8859_1)).replace('\001', '|');
         }
     }

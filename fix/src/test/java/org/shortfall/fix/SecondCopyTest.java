@@ -1,5 +1,8 @@
 package org.shortfall.fix;
 
+import org.shortfall.model.SessionDeclarations.Declaration;
+import org.shortfall.model.Version;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.SECOND_COPY;
@@ -20,7 +23,7 @@ class SecondCopyTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
 
     private final Timeline time = new Timeline(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(time);
+    private SimulatedCluster cluster = new SimulatedCluster(time);
     private final ModelTrades trades = new ModelTrades(time, ACCOUNTS);
     private ModelVenue first;
     private ModelVenue second;
@@ -44,7 +47,30 @@ class SecondCopyTest {
         });
     }
 
-    private ModelVenue declare(FixSession session) {
+    /** Both copies carry the same trades for long enough to be compared, and then log out. */
+    private void proveBoth() {
+        List<SimulatedNode> nodes = List.of(cluster.logOn(first, "a1"), cluster.logOn(second, "c1"));
+        tradeForTwentySeconds();
+        first.logOut();
+        second.logOut();
+        nodes.forEach(SimulatedNode::kill);
+    }
+
+    /** Purchases and sales that cancel out, so that the model's figures still hold. */
+    private void tradeForTwentySeconds() {
+        for (int i = 0; i < 20; i++) {
+            ModelTrades.Report fill = new ModelTrades.Report(
+                    "8",
+                    "37=P%d|17=P%d|150=F|1=%s|54=%d|32=1|31=50|55=ELM|60=%s|"
+                            .formatted(i, i, ACCOUNTS.getFirst(), 1 + i % 2, ModelTrades.TIME.format(time.now())));
+            first.send(fill, false);
+            second.send(fill, false);
+            time.pass(Duration.ofSeconds(1));
+        }
+    }
+
+    private ModelVenue declare(FixSession template) {
+        FixSession session = template.withCounterparty(null, Declaration.FIRST_LOGON, null);
         cluster.declare(session);
         return new ModelVenue(time, session, session.isKnownToResend());
     }
@@ -72,6 +98,7 @@ class SecondCopyTest {
         mustBeQuiet = true;
         cluster.logOn(first, "a1");
         cluster.logOn(second, "c1");
+        tradeForTwentySeconds();
         trade(tradesBefore);
         time.pass(A_WHILE);
         second.cut(true);
@@ -93,6 +120,7 @@ class SecondCopyTest {
     @ValueSource(booleans = {false, true})
     void eitherCopyCountsFromItsLogon(boolean olderDies) {
         declare("second", true, SessionHours.ALWAYS);
+        proveBoth();
         mustBeQuiet = true;
         SimulatedNode older = cluster.logOn(first, "a1");
         SimulatedNode newer = cluster.logOn(second, "c1");
@@ -121,6 +149,8 @@ class SecondCopyTest {
     }
 
     private void killOneRightAfterBothLogons(boolean olderDies) {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V7);
         declare("second", true, SessionHours.ALWAYS);
         SimulatedNode older = cluster.logOn(first, "a1");
         trade(olderDies ? 0 : 5);
@@ -134,6 +164,42 @@ class SecondCopyTest {
             }
         }
         assertThat(cluster.otherFlags(trades)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void eitherCopyStandsInOnlyOnceItHasCarriedTheOthersTrades(boolean haveTraded, boolean fasterDies) {
+        declare("second", true, SessionHours.NONE);
+        SimulatedNode faster = cluster.logOn(first, "a1");
+        SimulatedNode slower = cluster.logOn(second, "c1");
+        for (int i = 0; i < 30; i++) {
+            ModelTrades.Report fill = new ModelTrades.Report(
+                    "8",
+                    "37=O%d|17=E%d|150=%s|1=%s|54=1|32=1|31=50|55=ELM|60=%s|"
+                            .formatted(i, i, haveTraded ? "F" : "0", ACCOUNTS.getFirst(), ModelTrades.TIME.format(time.now())));
+            first.send(fill, false);
+            time.pass(Duration.ofMillis(500));
+            second.send(fill, false);
+        }
+        (fasterDies ? faster : slower).kill();
+        time.pass(A_WHILE);
+
+        assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(haveTraded);
+    }
+
+    @Test
+    void version7LetACopyStandInThatHadNeverBeenCompared() {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V7);
+        declare("second", true, SessionHours.ALWAYS);
+        mustBeQuiet = true;
+        SimulatedNode older = cluster.logOn(first, "a1");
+        cluster.logOn(second, "c1");
+        time.pass(A_WHILE);
+        older.kill();
+        trade(5);
+        time.pass(A_WHILE);
+        cluster.assertExactUnlessFlagged(trades);
     }
 
     @Test
@@ -152,6 +218,7 @@ class SecondCopyTest {
     @Test
     void aCopyThatIsDeadWhenTheOtherLogsOutFlagsNobodyOvernight() {
         declare("second", true, "Mon-Fri 14:00-15:01 UTC");
+        proveBoth();
         mustBeQuiet = true;
         cluster.logOn(first, "a1");
         cluster.logOn(second, "c1").kill();
@@ -168,6 +235,7 @@ class SecondCopyTest {
     @Test
     void theLossOfBothCopiesIsAGapUntilEitherCatchesUp() {
         declare("second", true, SessionHours.NONE);
+        proveBoth();
         cluster.logOn(first, "a1");
         cluster.logOn(second, "c1");
         time.pass(A_WHILE);
@@ -186,6 +254,7 @@ class SecondCopyTest {
     @Test
     void aCopyThatHasLostReportsDoesNotStandInForThatTime() {
         declare("second", true, SessionHours.NONE);
+        proveBoth();
         cluster.logOn(first, "a1");
         cluster.logOn(second, "c1");
         time.pass(A_WHILE);
@@ -201,6 +270,8 @@ class SecondCopyTest {
     @Test
     void norDoesOneThatFirstLogsOnLongAfterTheOtherFailed() {
         declare("second", true, SessionHours.NONE);
+        proveBoth();
+        second.renumber();
         cluster.logOn(first, "a1");
         first.cut(false);
         time.pass(A_WHILE);

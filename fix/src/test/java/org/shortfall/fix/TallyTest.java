@@ -1,12 +1,13 @@
 package org.shortfall.fix;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.Result.DUPLICATE;
 import static org.shortfall.fix.Result.SAVED;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.fix.reports.Texts;
+import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionBookmark.Tally;
 
 /** What one copy has saved must be among a whole copy's others, and nothing that a copy brought alone may be among its own. */
@@ -16,11 +17,11 @@ class TallyTest extends BookerFixture {
         String[] reports = {capture("571=R1|17=1"), capture("571=R2|17=2"), report("17=3")};
         beginCopy();
         assertThat(book(reports)).containsOnly(SAVED);
-        assertThat(booker.tally()).contains(new Tally(3, 0));
+        assertThat(tally()).isEqualTo(new Tally(3, 0, 0, 0));
 
         beginCopy();
         assertThat(book(reports)).containsOnly(DUPLICATE);
-        assertThat(booker.tally()).contains(new Tally(0, 3));
+        assertThat(tally()).isEqualTo(new Tally(0, 3, 0, 0));
     }
 
     @Test
@@ -32,19 +33,21 @@ class TallyTest extends BookerFixture {
                 "35=AE|55=ACME|32=10|31=50|" + at(0, "12:00:00"),
                 "571=R1|17=1|552=2|54=1|1=" + account + "|54=2|1=" + account);
         assertThat(book(bothSides)).containsExactly(SAVED);
-        assertThat(booker.tally()).contains(new Tally(1, 1));
+        assertThat(tally()).isEqualTo(new Tally(1, 1, 0, 0));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Both copies may save a bust, so one that a copy brings first hides a fill that it lacks",
-            withExceptions = AssertionError.class)
     void aBustThatACopyBringsFirstDoesNotPassForARepeat() {
         book(report("17=1"));
 
         beginCopy();
         book(report("17=B|150=H|19=1"));
-        assertThat(booker.tally()).contains(new Tally(1, 0));
+        assertThat(tally()).isEqualTo(new Tally(1, 1, 1, 1));
+        assertThat(tally().otherTrades()).isZero();
+    }
+
+    private Tally tally() {
+        return requireNonNull(booker.annotate(SessionBookmark.START).tally());
     }
 
     private void beginCopy() {

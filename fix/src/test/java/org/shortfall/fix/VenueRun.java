@@ -12,6 +12,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.ModelTrades.Report;
 import org.shortfall.model.Reason;
+import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.model.SessionHours;
 import org.shortfall.provision.Topologies;
 
@@ -80,7 +81,8 @@ final class VenueRun implements AutoCloseable {
         List<FixSession> sessions = Stream.of(SESSION, SECOND_COPY)
                 .limit(copyCount)
                 .map(session -> session.withDelivery(session.copy(), resends, hours, null, null)
-                        .withReports("both", null))
+                        .withReports("both", null)
+                        .withCounterparty(null, Declaration.FIRST_LOGON, null))
                 .toList();
         sessions.forEach(cluster::declare);
         sessions.forEach(session -> copies.add(new ModelCopy(this, conduct, session)));

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.cash;
@@ -19,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -31,6 +29,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SettledRange;

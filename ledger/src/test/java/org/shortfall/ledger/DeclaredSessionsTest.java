@@ -37,7 +37,7 @@ class DeclaredSessionsTest {
     private static final long CLOSE = 7200;
     private static final long DAY = 86_400;
 
-    private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"));
+    private Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"));
     private long nowS = 100;
     private long connections;
 
@@ -127,7 +127,7 @@ class DeclaredSessionsTest {
 
     @Test
     void aSummaryStillAwaitsItsLegsAfterARestart() {
-        declare(new Declaration("drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH));
+        declare(new Declaration("drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH, null, false));
         Execution summary = OrderSummary.ofSpread(
                 new ExecutionId("drop", LocalDate.EPOCH, "S", "A", Side.BUY), TimeUnit.SECONDS.toNanos(nowS));
         desk.send(summary);
@@ -196,7 +196,8 @@ class DeclaredSessionsTest {
     }
 
     @Test
-    void anotherCopyStandsInForAnAbsentOne() {
+    void underVersion7AnotherCopyStandsInForAnAbsentOneThatItWasNeverComparedWith() {
+        desk = new Desk(Version.V7, account("A"));
         declare(session("V", "main", HOURS), session("W", "second", HOURS));
         visit("W", 1, State.LOGGED_OUT);
         gapsAt(OPEN + 60);

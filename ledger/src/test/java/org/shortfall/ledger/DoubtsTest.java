@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.shortfall.ledger.Inputs.account;
@@ -74,10 +75,18 @@ class DoubtsTest {
         assertThat(desk.rig.read("")).isNull();
         assertThat(open())
                 .extracting(DoubtList.Item::account, DoubtList.Item::holders)
-                .containsExactly(tuple("TYPO", List.of("TYPO")), tuple("", List.of()));
+                .containsExactly(tuple(null, List.of("A", "B")), tuple("TYPO", List.of("TYPO")), tuple("", List.of()));
 
         desk.send(execution("e2", "B", Side.SELL, "ACME"));
         assertThat(open()).extracting(DoubtList.Item::account).containsExactly("TYPO");
+    }
+
+    @Test
+    void underVersion7AReportWithNoAccountFlagsNobody() {
+        Desk old = new Desk(Version.V7, Inputs.account("A", 0));
+        old.send(new UnbookedReport("drop", null, "e2", "", null, "", "no account"));
+
+        assertThat(old.rig.margin("A").incomplete()).isFalse();
     }
 
     @Test

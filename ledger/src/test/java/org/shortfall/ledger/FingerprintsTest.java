@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
@@ -93,7 +92,8 @@ class FingerprintsTest {
         rig = opened(Version.V4);
         Fill busted = new Fill("venue", 3, "A", "", "X", 1, ONE, 1);
         FillBust bust = new FillBust("desk", 1, busted);
-        assertThat(List.of(send(fill(0)), send(cash(0)), send(busted), send(bust))).containsOnly(SAVED);
+        assertThat(List.of(send(fill(0)), send(cash(0)), send(busted), send(bust)))
+                .containsOnly(SAVED);
         rig.apply(new Activation(Version.CURRENT));
 
         assertThat(List.of(send(fill(0)), send(cash(1)), send(bust))).containsOnly(CONFLICT);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstSentNs when the report under that number was first sent, by the counterparty's clock, or zero if that is not known
  * @param origin null if the sequence has been unbroken since before version 7
  * @param tally null unless the source has another copy
+ * @param broker null unless a report has had an OnBehalfOfCompID, in a session that states no source tag
  */
 public record SessionBookmark(
         int firstMissing,
@@ -39,22 +40,59 @@ public record SessionBookmark(
         Origin origin,
 
         @Added(since = Version.V7, dispensable = true) @Nullable
-        Tally tally) {
+        Tally tally,
+
+        @Added(since = Version.V8, dispensable = true) @Nullable
+        Broker broker) {
+    /**
+     * Whom a session's reports have been sent for since its node started.
+     *
+     * @param name the OnBehalfOfCompID of the latest report that had one
+     * @param changes how often that has differed from the one before
+     */
+    public record Broker(String name, long changes) {
+        public Broker {
+            name = UnbookedReport.cut(Reason.storable(name));
+        }
+    }
+
     /**
      * Counts a session's reports of trades since its node started. A report that one copy saves is among each whole copy's others.
      *
      * @param saved those of which it was the first to bring some part
      * @param others all but the trades that it saved whole. Two copies may each save a part of any other report
+     * @param savedNonTrades how many of {@code saved} were no new trades, but busts or corrections
+     * @param otherNonTrades how many of {@code others} were no new trades, but busts, corrections, summaries or rejected reports
      */
-    public record Tally(long saved, long others) {
-        public static final Tally NONE = new Tally(0, 0);
+    public record Tally(
+            long saved,
+            long others,
+            @Added(since = Version.V8, dispensable = true) long savedNonTrades,
+            @Added(since = Version.V8, dispensable = true) long otherNonTrades) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0);
+
+        public long savedTrades() {
+            return saved - savedNonTrades;
+        }
+
+        public long otherTrades() {
+            return others - otherNonTrades;
+        }
 
         public Tally plus(Tally more) {
-            return new Tally(saved + more.saved, others + more.others);
+            return new Tally(
+                    saved + more.saved,
+                    others + more.others,
+                    savedNonTrades + more.savedNonTrades,
+                    otherNonTrades + more.otherNonTrades);
         }
 
         public Tally minus(Tally earlier) {
-            return new Tally(saved - earlier.saved, others - earlier.others);
+            return new Tally(
+                    saved - earlier.saved,
+                    others - earlier.others,
+                    savedNonTrades - earlier.savedNonTrades,
+                    otherNonTrades - earlier.otherNonTrades);
         }
     }
 
@@ -77,7 +115,21 @@ public record SessionBookmark(
             List<Integer> dropped,
             boolean answersProbes,
             boolean resendsReports) {
-        this(firstMissing, next, landmark, fingerprint, dropped, answersProbes, resendsReports, 0, 0, 0, 0, null, null);
+        this(
+                firstMissing,
+                next,
+                landmark,
+                fingerprint,
+                dropped,
+                answersProbes,
+                resendsReports,
+                0,
+                0,
+                0,
+                0,
+                null,
+                null,
+                null);
     }
 
     public SessionBookmark {
@@ -85,7 +137,7 @@ public record SessionBookmark(
         dropped = List.copyOf(dropped);
     }
 
-    public SessionBookmark with(Tally counted) {
+    public SessionBookmark with(@Nullable Tally counted, @Nullable Broker latest) {
         return new SessionBookmark(
                 firstMissing,
                 next,
@@ -99,6 +151,7 @@ public record SessionBookmark(
                 skippedBefore,
                 firstSentNs,
                 origin,
-                counted);
+                counted,
+                latest);
     }
 }

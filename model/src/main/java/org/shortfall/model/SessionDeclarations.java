@@ -1,6 +1,9 @@
 package org.shortfall.model;
 
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** All of the FIX sessions in a node's configuration. The node journals them in its own shard, where they replace the last such list. */
@@ -13,6 +16,9 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
      * @param hours see {@link SessionHours}. Null if they are not stated, and then the session is always due
      * @param accounts those that may trade on it, or empty if any may. A name that ends in {@code *} is a prefix
      * @param spreads {@link #SUMMARIES} or {@link #BOTH}, or null if it sends no summaries
+     * @param tradesFrom the time from which its counterparty may make reports, or {@link #FIRST_LOGON}. If it is null, that is when the
+     *     session is declared, or its first Logon if it keeps no hours
+     * @param extendsSource its reports may be booked under {@linkplain #extend extensions} of its source
      */
     public record Declaration(
             String source,
@@ -21,7 +27,12 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             @Nullable String hours,
             List<String> holidays,
             List<String> accounts,
-            @Added(since = Version.V7) @Nullable String spreads) {
+            @Added(since = Version.V7) @Nullable String spreads,
+            @Added(since = Version.V8) @Nullable String tradesFrom,
+            @Added(since = Version.V8) boolean extendsSource) {
+        /** The counterparty makes no report before its first Logon. */
+        public static final String FIRST_LOGON = "first-logon";
+
         public static final String SUMMARIES = "summaries";
         public static final String BOTH = "both";
 
@@ -40,7 +51,25 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                 @Nullable String hours,
                 List<String> holidays,
                 List<String> accounts) {
-            this(source, session, copy, hours, holidays, accounts, null);
+            this(source, session, copy, hours, holidays, accounts, null, null, false);
+        }
+
+        public boolean tradesFromFirstLogon() {
+            return tradesFrom == null ? SessionHours.NONE.equals(hours) : tradesFrom.equals(FIRST_LOGON);
+        }
+
+        /** The time that a value of {@link #tradesFrom} states, if any. Bad text throws {@link InvalidInputException}. */
+        public static OptionalLong parseStart(@Nullable String tradesFrom) {
+            try {
+                return tradesFrom == null || tradesFrom.equals(FIRST_LOGON)
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(
+                                Times.toNs(OffsetDateTime.parse(tradesFrom).toInstant()));
+            } catch (DateTimeException e) {
+                throw new InvalidInputException(
+                        "trades_from '%s' is neither a time like 2027-03-01T09:30:00-05:00 nor '%s'"
+                                .formatted(tradesFrom, FIRST_LOGON));
+            }
         }
 
         public SessionHours parseHours() {
@@ -52,15 +81,35 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
         sessions = List.copyOf(sessions);
         for (Declaration session : sessions) {
             var _ = session.parseHours();
+            var _ = Declaration.parseStart(session.tradesFrom);
         }
+    }
+
+    /** The source of the reports that a hub passes on for one firm, whose ExecIDs are unique only among its own. */
+    public static String extend(String source, String firm) {
+        return source + "/" + firm;
+    }
+
+    public static boolean isExtension(String extended, String source) {
+        return extended.startsWith(source) && extended.startsWith("/", source.length());
     }
 
     /** Without what this version can't journal. */
     public SessionDeclarations asIn(Version version) {
-        return version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED)
+        boolean hasSpreads = version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED);
+        return version.has(RuleChange.FIRST_LOGONS_ARE_BREAKS)
                 ? this
                 : new SessionDeclarations(sessions.stream()
-                        .map(it -> new Declaration(it.source, it.session, it.copy, it.hours, it.holidays, it.accounts))
+                        .map(it -> new Declaration(
+                                it.source,
+                                it.session,
+                                it.copy,
+                                it.hours,
+                                it.holidays,
+                                it.accounts,
+                                hasSpreads ? it.spreads : null,
+                                null,
+                                false))
                         .toList());
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * identity is saved, or an operator dismisses the doubt. Whatever is not known is null or empty, and text that is too
  * long is cut, so that no report is too malformed to be mentioned.
  *
- * @param account need not be defined. If it is empty, the doubt is listed and flags nobody
+ * @param account need not be defined. If it is empty, the report opens a {@link SourceGap}
  * @param cause why it was not booked. Without an {@code execId}, only this tells one report from another
  * @param figures those of a trade, by which another trade with its identity is told from it
  */
@@ -64,7 +64,7 @@ public record UnbookedReport(
         return new Reason(Reason.Cause.REJECTED_REPORT, instrument, "", report, cause);
     }
 
-    private static String cut(String name) {
+    static String cut(String name) {
         if (name.length() <= Limits.MAX_NAME_LENGTH) {
             return name;
         }

@@ -12,6 +12,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Charge;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -36,8 +37,11 @@ final class CachingReader {
     /** @param value where its amount is among a {@link SplitReport}'s */
     private record Charged(int value, FillDetails.ChargeType type, boolean isPerUnit) {}
 
-    /** @param side null if it reports no trade */
-    private record Form(@Nullable Side side, List<Charged> charges) {}
+    /**
+     * @param side null if it reports no trade
+     * @param broker see {@link ReportReader#brokerOfLatest}
+     */
+    private record Form(@Nullable Side side, List<Charged> charges, String source, String broker) {}
 
     /** One of the messages in hand. */
     private static final class Row {
@@ -52,6 +56,7 @@ final class CachingReader {
 
     private final FixSession session;
     private final ReportReader general;
+    private final Brokers brokers;
 
     private final SplitReport.Roles roles;
     private final TradeTimes times;
@@ -70,10 +75,10 @@ final class CachingReader {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
     private long fetched;
 
-    CachingReader(FixSession session, ReportReader general) {
+    CachingReader(FixSession session, ReportReader general, Brokers brokers) {
         this.session = session;
         this.general = general;
-
+        this.brokers = brokers;
         roles = new SplitReport.Roles(session);
         times = new TradeTimes(Heading.zoneOf(session), general.directory());
     }
@@ -194,7 +199,7 @@ final class CachingReader {
         TradeColumns columns = batch.rows();
         try {
             columns.addExecution(
-                    session.source(), row.tradeDay, execId, account, form.side, book, found, size, price, row.timeNs);
+                    form.source, row.tradeDay, execId, account, form.side, book, found, size, price, row.timeNs);
         } catch (InvalidInputException _) {
             return false;
         }
@@ -202,6 +207,7 @@ final class CachingReader {
         if (!fields.has(SplitReport.DATE)) {
             columns.setDateInferred();
         }
+        brokers.note(form.broker);
         if (hasDetails) {
             addDetails(fields, form, columns.size() - 1, columns.details());
         }
@@ -253,11 +259,12 @@ final class CachingReader {
         generalReads++;
         String text = batch.messages.get(index);
         Meaning meaning = general.translate(text);
+        brokers.note(meaning.reportsNoTrade() ? "" : general.brokerOfLatest());
         PlainFill fill = PlainFill.in(meaning, session);
         if (meaning.reportsNoTrade()) {
             // Whether a report with amounts states its order's total depends on fields that are no part of a form.
             if (row.isSplit && !row.fields.hasAmounts()) {
-                keepForm(row, new Form(null, List.of()));
+                keepForm(row, new Form(null, List.of(), "", ""));
             }
         } else if (fill != null && (withDetails || !fill.hasDetails()) && fill.addTo(batch.rows())) {
             batch.addedFill(index);
@@ -286,7 +293,8 @@ final class CachingReader {
         if (formOf(row) == null) {
             List<Charged> charges = chargesOf(row.fields, fill, text);
             if (charges != null) {
-                keepForm(row, new Form(fill.execution().id().side(), charges));
+                ExecutionId id = fill.execution().id();
+                keepForm(row, new Form(id.side(), charges, id.source(), general.brokerOfLatest()));
             }
         }
     }

@@ -307,7 +307,7 @@ final class Heading {
         String execId = requireNonNullElse(ifReadable(this::execId), own.first(Field.EXEC_ID));
         // A shard would take a second report with no name for the first, and pass it over once that is dismissed.
         String sent = report.first(report.has(Field.ORIG_SENDING_TIME) ? Field.ORIG_SENDING_TIME : Field.SENDING_TIME);
-        String which = execId.isEmpty() && account != null && !sent.isEmpty() ? ", in the message sent at " + sent : "";
+        String which = execId.isEmpty() && !sent.isEmpty() ? ", in the message sent at " + sent : "";
         // Such a bust or correction has no identity of its own, and one that is booked under this is another.
         boolean namesItself = !execId.isEmpty() && execId.equals(report.first(Field.EXEC_REF_ID)) && amends() != null;
         // The date of a bust or correction that gives none is its trade's, which is not known here.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
@@ -68,8 +69,16 @@ record Meaning(
 
     /** What to journal for a doubt that it leaves. */
     Input journaled(Input note) {
-        return amends != null && note instanceof UnbookedReport doubt
-                ? new UnbookedAmendment(doubt, amends.madeOn, amends.content)
-                : note;
+        if (amends == null || !(note instanceof UnbookedReport doubt)) {
+            return SourceGap.ifNamesNoAccount(note);
+        }
+        if (!doubt.account().isEmpty() || !refs.isEmpty()) {
+            return new UnbookedAmendment(doubt, amends.madeOn, amends.content);
+        }
+        // Neither its account nor its trade is known. It may have its trade's ExecID, so no booking under that may end
+        // the doubt.
+        String cause = "%s (%s): %s".formatted(doubt.execId(), amends.content, doubt.cause());
+        return SourceGap.ifNamesNoAccount(new UnbookedReport(
+                doubt.source(), doubt.tradeDate(), "", "", doubt.side(), doubt.instrument(), cause.strip()));
     }
 }

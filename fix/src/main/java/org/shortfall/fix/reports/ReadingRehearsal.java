@@ -39,7 +39,7 @@ public final class ReadingRehearsal {
                 .limit(BATCHES)
                 .toList();
         for (int round = 0; round < ROUNDS; round++) {
-            CachingReader reader = new CachingReader(SESSION, new ReportReader(SESSION, instruments));
+            CachingReader reader = new CachingReader(SESSION, new ReportReader(SESSION, instruments), new Brokers());
             for (RawMessages batch : batches) {
                 if (reader.read(batch, true).hasOthers()) {
                     throw new IllegalStateException("the rehearsal's reports are no longer read as plain fills");

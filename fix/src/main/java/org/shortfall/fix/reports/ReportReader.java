@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
+import org.shortfall.model.Validator;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
 
@@ -40,6 +42,9 @@ final class ReportReader {
             "C", "CA", "D", "E", "F", "G", "H", "K", "L", "M", "N", "R", "S", "V", "W", "X", "Y", "Z", "a", "b", "c",
             "d", "e", "f", "g", "h", "i", "j", "q", "r", "s", "t", "u", "v", "w", "x", "y");
 
+    private static final Field ON_BEHALF_OF = Field.ofSession("OnBehalfOfCompID", Brokers.TAG);
+    private static final int MOST_SENDERS = 4096;
+
     private static final Set<String> NO_LEGS = Set.of("", "0");
 
     private final FixSession session;
@@ -47,6 +52,8 @@ final class ReportReader {
     private final Contracts contracts;
     private final boolean legsComeApart;
     private final FieldTable table = new FieldTable();
+    private final Map<String, FixSession> bySender = new HashMap<>();
+    private String broker = "";
 
     ReportReader(FixSession session, Directory directory) {
         this.session = session;
@@ -61,6 +68,11 @@ final class ReportReader {
 
     Contracts contracts() {
         return contracts;
+    }
+
+    /** The OnBehalfOfCompID of the latest report that was read. It is empty if there was none, or if the session states a source tag. */
+    String brokerOfLatest() {
+        return broker;
     }
 
     Meaning translate(String text) {
@@ -89,8 +101,13 @@ final class ReportReader {
         boolean isCapture = form == Form.TRADE_CAPTURE;
         String givenId = report.first(isCapture ? Field.TRADE_REPORT_ID : Field.EXEC_ID);
         List<Heading> headings = List.of(new Heading(session, form, report, report));
+        broker = session.sourceTag() != null
+                ? ""
+                : holderOf(ON_BEHALF_OF, report, sent).first(ON_BEHALF_OF);
         try {
-            headings = isCapture ? ownSides(report) : headings;
+            FixSession ofSender = ofSender(report, sent);
+            headings = List.of(new Heading(ofSender, form, report, report));
+            headings = isCapture ? ownSides(ofSender, report) : headings;
             report.requireWhole();
             if (form == Form.OTHER) {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
@@ -151,6 +168,25 @@ final class ReportReader {
         }
     }
 
+    /** The session with the source that its source tag gives this report. A report without that tag is the hub's own. */
+    private FixSession ofSender(Tags report, Tags sent) {
+        Integer tag = session.sourceTag();
+        if (tag == null || tag == 0) {
+            return session;
+        }
+        if (bySender.size() == MOST_SENDERS) {
+            bySender.clear();
+        }
+        Field field = Field.ofSession("the source's tag", tag);
+        String sender = Validator.trimmed(holderOf(field, report, sent).text(field));
+        return sender.isEmpty() ? session : bySender.computeIfAbsent(sender, session::forSender);
+    }
+
+    /** A wrapped report may have the field itself, or leave it to the message that wraps it. */
+    private static Tags holderOf(Field field, Tags report, Tags sent) {
+        return report.has(field) ? report : sent;
+    }
+
     /** Whether a bust or correction names one contract at the earliest time that its trade can have, and another at the latest. */
     private boolean dependsOnTradesTime(Heading heading) {
         if (heading.event() != Event.BUST && heading.event() != Event.CORRECTION) {
@@ -198,7 +234,7 @@ final class ReportReader {
     }
 
     /** Of two sides, one that names no account is the other firm's. */
-    private List<Heading> ownSides(Tags report) {
+    private static List<Heading> ownSides(FixSession session, Tags report) {
         List<Tags> sides = report.has(Field.NO_SIDES) ? report.group(Field.NO_SIDES, Field.SIDE) : List.of(report);
         List<Tags> own = sides.size() == 1
                 ? sides

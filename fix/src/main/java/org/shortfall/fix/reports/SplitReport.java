@@ -1,5 +1,7 @@
 package org.shortfall.fix.reports;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +72,9 @@ final class SplitReport {
             set(FEE, Field.MISC_FEE_AMT);
             setOfSession(CONTRACT, session.instrumentTag());
             setOfSession(BOOK, session.bookTag());
+            if (session.sourceTag() == null || session.extendsSource()) {
+                setOfSession(FORM, requireNonNullElse(session.sourceTag(), Brokers.TAG));
+            }
         }
 
         private void set(byte role, Field... fields) {

@@ -36,7 +36,7 @@ class CachingReaderTest {
     }
 
     private static CachingReader reader(FixSession session, Directory directory) {
-        return new CachingReader(session, new ReportReader(session, directory));
+        return new CachingReader(session, new ReportReader(session, directory), new Brokers());
     }
 
     @ParameterizedTest

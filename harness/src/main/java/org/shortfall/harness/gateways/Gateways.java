@@ -83,6 +83,9 @@ public final class Gateways {
                         List.of(WorkloadAccounts.PREFIX + "*"),
                         each.spreads(),
                         each.monthlyOptions(),
+                        each.sourceTag(),
+                        each.tradesFrom(),
+                        each.testSession(),
                         each.dial()))
                 .toList();
     }
@@ -91,6 +94,7 @@ public final class Gateways {
     public static void requireFixSessions(ClusterConfig cluster, int parts) {
         List<FixSession> withoutHours = cluster.fixSessions().stream()
                 .map(each -> each.withDelivery(each.copy(), each.resends(), SessionHours.NONE, null, each.accounts()))
+                .map(each -> each.withCounterparty(each.sourceTag(), null, each.testSession()))
                 .toList();
         if (!withoutHours.containsAll(FIX_SESSIONS)) {
             throw new InvalidInputException(

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,6 +51,16 @@ public record Phrase(@Nullable Wording wording, List<Phrase> arguments, String v
                 .map(part -> String.valueOf(part).toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(", "));
         return known.isEmpty() ? report : of(Wording.WITH_SIDE_AND_DATE, report, known);
+    }
+
+    /** The source, if {@link #ofExecution} made this phrase. */
+    public Optional<String> sourceOfExecution() {
+        if (wording == Wording.WITH_SIDE_AND_DATE) {
+            return arguments.getFirst().sourceOfExecution();
+        }
+        return wording == Wording.EXECUTION || wording == Wording.UNNAMED_REPORT
+                ? Optional.of(arguments.getLast().value)
+                : Optional.empty();
     }
 
     /** Text that came with an input, and so is the same in every release. */

@@ -52,6 +52,10 @@ public enum Wording {
             "the drop copy of source %s was away, and has not gone on with its sequence, so its fills from %s on may be lost: reconcile its accounts"),
     UNCHECKED_ACROSS_UPGRADE(
             "the drop copy of source %s went on with a sequence from before the upgrade, which can't be checked: reconcile its accounts"),
+    SEVERAL_BROKERS(
+            "the drop copy of source %s has carried reports for more than one OnBehalfOfCompID (115), whose ExecIDs may collide: state its source_tag, and reconcile its accounts"),
+    REJECTED_WITH_NO_ACCOUNT(
+            "a rejected report of source %s names no account, so it may be this account's: 'doubts' lists it. Book it, or dismiss this gap"),
     SOURCE_OF_TRADE("source %s"),
     FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     CHARGES("the charges of %s"),

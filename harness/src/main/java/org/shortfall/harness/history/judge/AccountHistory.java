@@ -1,7 +1,6 @@
 package org.shortfall.harness.history.judge;
 
 import java.util.Arrays;
-import org.shortfall.ledger.identity.Identities;
 import org.shortfall.model.Outcome;
 
 /** What was sent to one probe, and what was said about it. It judges the promise that fills are saved exactly once. */
@@ -20,7 +19,6 @@ final class AccountHistory {
     private long conflictAt = UNACKNOWLEDGED;
 
     /** None of its fills is at or before this position. */
-
     AccountHistory(Probe probe, Violations findings) {
         this.probe = probe;
         this.findings = findings;

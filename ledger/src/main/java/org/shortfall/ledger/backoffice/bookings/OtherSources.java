@@ -87,6 +87,7 @@ record OtherSources(Sections state) {
 
     private Stream<ExecutionId> namesakes(ExecutionId id, long day) {
         return state.reports.otherSourcesOf(id.onDay(day)).stream()
+                .filter(source -> !state.sessions.declared.areFirmsOfOneHub(source, id.source()))
                 .map(source ->
                         new ExecutionId(source, LocalDate.ofEpochDay(day), id.execId(), id.account(), id.side()));
     }

@@ -1,7 +1,7 @@
 package org.shortfall.ledger.backoffice.bookings;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Question;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;

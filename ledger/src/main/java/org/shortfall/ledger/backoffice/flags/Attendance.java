@@ -27,6 +27,9 @@ final class Attendance {
     /** Its hours before this time are accounted for. */
     private long absentSinceNs = UNDATED;
 
+    /** The counterparty is stated to make no report before this time. */
+    private long tradesFromNs;
+
     /** An operator has accepted the absence until this time, or until the session next logs on. */
     private long excusedUntilNs = NEVER;
 
@@ -39,6 +42,8 @@ final class Attendance {
         this.gaps = gaps;
         this.declared = declared;
         hours = declared.parseHours();
+        tradesFromNs = Declaration.parseStart(declared.tradesFrom()).orElse(NEVER);
+        absentSinceNs = tradesFromNs == NEVER ? UNDATED : tradesFromNs;
     }
 
     /** New hours open no gap for the past. They end one that the old hours opened by mistake, as on a holiday that was left out. */
@@ -46,6 +51,7 @@ final class Attendance {
         if (!changed.equals(declared)) {
             declared = changed;
             hours = changed.parseHours();
+            tradesFromNs = Declaration.parseStart(changed.tradesFrom()).orElse(NEVER);
             absentSinceNs = isGapOpen ? absentSinceNs : UNDATED;
             excusedUntilNs = excusedUntilNs == Long.MAX_VALUE ? NEVER : excusedUntilNs;
         }
@@ -56,7 +62,7 @@ final class Attendance {
         boolean isLoggedOn = session != null && session.mayHaveSentAt(nowNs);
         absentSinceNs = Math.min(isLoggedOn ? Math.max(absentSinceNs, excusedUntilNs) : absentSinceNs, nowNs);
         ProvedSpan span = own.span();
-        long provedNs = absentSinceNs;
+        long provedNs = Math.max(absentSinceNs, tradesFromNs);
         boolean isStoodInFor = false;
         for (ProvedSpan copy : copies) {
             if (!own.hasBegun() || !hasHoursBetween(provedNs, copy.sinceNs())) {
@@ -140,7 +146,7 @@ final class Attendance {
     }
 
     private Period missedPeriod() {
-        return periodAfter(hours, Math.max(absentSinceNs, excusedUntilNs));
+        return periodAfter(hours, Math.max(Math.max(absentSinceNs, tradesFromNs), excusedUntilNs));
     }
 
     /** The first part of its hours from this time on. A Logout in the last seconds of a period misses nothing. */
@@ -172,6 +178,12 @@ final class Attendance {
 
     String gapName() {
         return Gaps.named("absent-", declared.session());
+    }
+
+    /** Whether the counterparty may have made reports, and discarded them, before the session's first Logon. */
+    boolean firstLogonEndsBreak() {
+        return isGapOpen
+                || (gaps.state().versions.has(RuleChange.FIRST_LOGONS_ARE_BREAKS) && !declared.tradesFromFirstLogon());
     }
 
     boolean isGapOpen() {

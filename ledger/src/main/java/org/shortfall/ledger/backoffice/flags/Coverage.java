@@ -41,14 +41,14 @@ final class Coverage {
     /**
      * Follows each judgement of the session's connections. A span begins at a Logon, and grows only by proofs of the same sequence.
      *
-     * @param isOverdue it has been missed within its hours, so even its first Logon ends a break
+     * @param firstLogonEndsBreak the counterparty may have traded before its first Logon
      */
-    void extend(Session session, long nowNs, boolean isOverdue) {
+    void extend(Session session, long nowNs, boolean firstLogonEndsBreak) {
         if (state == State.BROKEN) {
             sinceNs = nowNs;
         }
         state = session.hasWholeConnection() ? State.RUNNING : State.LOGGED_OUT;
-        session.wholeOrLoggedOut().forEach(connection -> extend(connection, isOverdue));
+        session.wholeOrLoggedOut().forEach(connection -> extend(connection, firstLogonEndsBreak));
         // The clock may have stepped back.
         sinceNs = hasBegun() ? Math.min(sinceNs, nowNs) : sinceNs;
         untilNs = Math.min(untilNs, nowNs);
@@ -56,7 +56,7 @@ final class Coverage {
         coveredUntilNs = Math.min(coveredUntilNs, nowNs);
     }
 
-    private void extend(Connection connection, boolean isOverdue) {
+    private void extend(Connection connection, boolean firstLogonEndsBreak) {
         boolean isReset = connection.latest.logonNumber() == 1;
         Origin its = requireNonNullElse(
                 connection.latest.bookmark().origin(),
@@ -69,7 +69,7 @@ final class Coverage {
         }
         if (!hasBegun()) {
             sinceNs = connection.openedNs;
-            settledNs = isOverdue ? settledNs : sinceNs;
+            settledNs = firstLogonEndsBreak ? settledNs : sinceNs;
         } else if (!its.equals(origin) && connection.openedNs > untilNs) {
             skippedFromNs = its.followsSkip() ? savedUntilNs() : skippedFromNs;
             sinceNs = Math.max(sinceNs, connection.openedNs);

@@ -5,16 +5,26 @@ import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionDeclarations;
 import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.model.SessionProgress;
@@ -24,7 +34,8 @@ import org.shortfall.protocol.Smile;
 
 /** What the configuration states of each FIX session: when it is due, which sessions are its copies, and whose trades it carries. */
 public final class DeclaredSessions implements Section {
-    private record Entry(Declaration declared, Attendance attendance, Coverage coverage, CopyCounts counts) {}
+    private record Entry(
+            Declaration declared, Attendance attendance, Coverage coverage, CopyCounts counts, BrokerWatch broker) {}
 
     public final AwaitedLegs awaitedLegs = new AwaitedLegs();
 
@@ -41,6 +52,34 @@ public final class DeclaredSessions implements Section {
     private final Map<String, SourceAccounts> accountsBySource = new HashMap<>();
 
     private final Map<String, String> spreadsBySource = new HashMap<>();
+
+    /** The sources that a session extends by a tag. */
+    private final NavigableSet<String> hubs = new TreeSet<>();
+
+    private final Set<String> sources = new HashSet<>();
+
+    /** What version 8 added to each session's record. It is restored after the rest. */
+    public final Section checks = new Section() {
+        @Override
+        public Items freeze() {
+            List<byte[]> items = new ArrayList<>();
+            for (Entry entry : has(RuleChange.COPIES_STAND_IN_ONCE_PROVED) ? entries.values() : List.<Entry>of()) {
+                ByteWriter out = new ByteWriter().string(entry.declared.session());
+                entry.counts.writeMatchesTo(out);
+                entry.broker.writeTo(out);
+                items.add(out.toArray());
+            }
+            return Items.of(items, (item, out) -> out.bytes(item));
+        }
+
+        @Override
+        public void restore(ByteReader item) {
+            ByteReader in = new ByteReader(item.bytes());
+            Entry entry = Objects.requireNonNull(entries.get(in.string()));
+            entry.counts.restoreMatches(in);
+            entry.broker.restore(in);
+        }
+    };
 
     DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
         this.onRestored = onRestored;
@@ -63,8 +102,13 @@ public final class DeclaredSessions implements Section {
         for (Declaration declared : declarations.sessions()) {
             Entry before = dropped.remove(declared.session());
             Entry entry = before == null
-                    ? new Entry(declared, new Attendance(declared, gaps), new Coverage(), new CopyCounts())
-                    : new Entry(declared, before.attendance, before.coverage, before.counts);
+                    ? new Entry(
+                            declared,
+                            new Attendance(declared, gaps),
+                            new Coverage(),
+                            new CopyCounts(),
+                            new BrokerWatch())
+                    : new Entry(declared, before.attendance, before.coverage, before.counts, before.broker);
             entry.attendance.redeclare(declared);
             entries.put(declared.session(), entry);
         }
@@ -72,6 +116,8 @@ public final class DeclaredSessions implements Section {
         otherCopies.clear();
         accountsBySource.clear();
         spreadsBySource.clear();
+        hubs.clear();
+        sources.clear();
         entries.values().stream()
                 .collect(groupingBy(entry -> entry.declared.source()))
                 .forEach(this::index);
@@ -79,11 +125,15 @@ public final class DeclaredSessions implements Section {
     }
 
     private void index(String source, List<Entry> sessions) {
+        sources.add(source);
         for (Entry entry : sessions) {
             Map<String, List<Entry>> byCopy =
                     new TreeMap<>(sessions.stream().collect(groupingBy(each -> each.declared.copy())));
             byCopy.remove(entry.declared.copy());
             otherCopies.put(entry.declared.session(), List.copyOf(byCopy.values()));
+            if (entry.declared.extendsSource()) {
+                hubs.add(source);
+            }
             if (entry.declared.spreads() != null) {
                 spreadsBySource.put(source, entry.declared.spreads());
             }
@@ -96,6 +146,36 @@ public final class DeclaredSessions implements Section {
         }
     }
 
+    /** The source that a session is declared with, if this one is its extension. Otherwise the same source. */
+    String sessionSourceOf(String source) {
+        if (hubs.isEmpty() || sources.contains(source)) {
+            return source;
+        }
+        for (String hub : hubs.descendingSet()) {
+            if (SessionDeclarations.isExtension(source, hub)) {
+                return hub;
+            }
+        }
+        return source;
+    }
+
+    /** A source, and those of its extensions that the shard has seen. */
+    Stream<String> withExtensions(String source) {
+        if (!hubs.contains(source)) {
+            return Stream.of(source);
+        }
+        Names all = gaps.state().names.sources();
+        return IntStream.range(0, all.size())
+                .mapToObj(all::name)
+                .filter(each -> sessionSourceOf(each).equals(source));
+    }
+
+    /** Whether both sources extend one session's. They then name different firms, so neither has a copy of the other's trade. */
+    public boolean areFirmsOfOneHub(String one, String other) {
+        String hub = sessionSourceOf(one);
+        return !hub.equals(one) && !hub.equals(other) && hub.equals(sessionSourceOf(other));
+    }
+
     /** False only if the source's sessions list their accounts, and leave this one out. */
     boolean mayTrade(String source, int account) {
         SourceAccounts listed = accountsBySource.get(source);
@@ -104,7 +184,7 @@ public final class DeclaredSessions implements Section {
 
     /** Null unless one of the source's sessions sends summaries, and always before version 7. */
     public @Nullable String spreadsOf(String source) {
-        return spreadsBySource.isEmpty() ? null : spreadsBySource.get(source);
+        return spreadsBySource.isEmpty() ? null : spreadsBySource.get(sessionSourceOf(source));
     }
 
     boolean isEmpty() {
@@ -122,7 +202,7 @@ public final class DeclaredSessions implements Section {
         entries.forEach((name, entry) -> {
             Session session = sessions.apply(name);
             if (session != null && needsProof()) {
-                entry.coverage.extend(session, nowNs, entry.attendance.isGapOpen());
+                entry.coverage.extend(session, nowNs, entry.attendance.firstLogonEndsBreak());
             } else if (session != null) {
                 entry.coverage.update(session, nowNs);
             }
@@ -137,7 +217,7 @@ public final class DeclaredSessions implements Section {
                     .map(each -> each.coverage.span())
                     .reduce(ProvedSpan::overlap)
                     .orElseThrow();
-            if (needsProof() && isPartial(copy, span, entry, nowNs)) {
+            if (needsProof() && !mayStandIn(copy, span, entry, nowNs)) {
                 continue;
             }
             spans.add(span);
@@ -171,10 +251,15 @@ public final class DeclaredSessions implements Section {
         }
     }
 
-    private static boolean isPartial(List<Entry> copy, ProvedSpan span, Entry entry, long nowNs) {
+    private boolean mayStandIn(List<Entry> copy, ProvedSpan span, Entry entry, long nowNs) {
         List<CopyCounts> counts = copy.stream().map(Entry::counts).toList();
         return entry.counts.compare(
-                nowNs, entry.coverage.span(), copy.getFirst().declared.copy(), counts, span);
+                nowNs,
+                entry.coverage.span(),
+                copy.getFirst().declared.copy(),
+                counts,
+                span,
+                has(RuleChange.COPIES_STAND_IN_ONCE_PROVED));
     }
 
     /** Follows each report that is saved. */
@@ -183,10 +268,29 @@ public final class DeclaredSessions implements Section {
         if (entry != null && needsProof()) {
             entry.counts.take(report);
         }
+        SessionBookmark.Broker broker = report.bookmark().broker();
+        if (entry != null
+                && broker != null
+                && has(RuleChange.SECOND_BROKERS_FLAGGED)
+                && entry.broker.hasChangedTo(broker)) {
+            gaps.openOrGrow(
+                    report.source(),
+                    Gaps.named("brokers-", report.session()),
+                    Phrase.of(Wording.SEVERAL_BROKERS, report.source()));
+        }
+    }
+
+    /** When version 8 takes effect. */
+    public void beginComparisonsAnew() {
+        entries.values().forEach(entry -> entry.counts.beginAnew());
+    }
+
+    private boolean has(RuleChange rule) {
+        return gaps.state().versions.has(rule);
     }
 
     private boolean needsProof() {
-        return gaps.state().versions.has(RuleChange.SESSIONS_PROVE_THEIR_HOURS);
+        return has(RuleChange.SESSIONS_PROVE_THEIR_HOURS);
     }
 
     /** An operator has dismissed the gap of a session that is now logged on nowhere, so its absence is no news. */

@@ -31,10 +31,16 @@ public record Gaps(Sections state) {
     private static final String FURTHER = "further-gaps";
 
     public Verdict open(SourceGap gap) {
-        StoredReason reason = reason(gap.gap(), Phrase.value(gap.cause()));
+        return gap.rejected() == null
+                ? openOrGrow(gap.source(), gap.gap(), Phrase.value(gap.cause()))
+                : new Unbooked(state).report(gap.rejected());
+    }
+
+    Verdict openOrGrow(String source, String gap, Phrase cause) {
+        StoredReason reason = reason(gap, cause);
         GapDoubts.Open known = state.doubts.ofGaps.find(reason);
         if (known != null) {
-            return openAgain(gap, known);
+            return openAgain(source, gap, known);
         }
         boolean isFull = state.doubts.ofGaps.all().stream()
                         .filter(GapDoubts.Open::isOfSource)
@@ -43,27 +49,27 @@ public record Gaps(Sections state) {
         if (isFull && flagsEveryAccount()) {
             // It stands for gaps of any source, so no list of accounts may narrow it.
             open(
-                    state.versions.has(RuleChange.DECLARED_SESSIONS) ? "" : gap.source(),
+                    state.versions.has(RuleChange.DECLARED_SESSIONS) ? "" : source,
                     FURTHER,
                     Phrase.of(Wording.FURTHER_GAPS));
             return Verdict.SAVED;
         } else if (isFull || !state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)) {
-            return openOnEachAccount(gap.source(), reason);
+            return openOnEachAccount(source, reason);
         }
-        open(gap.source(), gap.gap(), reason.detail());
+        open(source, gap, cause);
         return Verdict.SAVED;
     }
 
     /** Nothing tells a copy from a second loss with the same name and cause. */
-    private Verdict openAgain(SourceGap gap, GapDoubts.Open known) {
-        boolean coversItsSource = known.source().isEmpty() || known.source().equals(gap.source());
+    private Verdict openAgain(String source, String gap, GapDoubts.Open known) {
+        boolean coversItsSource = known.source().isEmpty() || known.source().equals(source);
         if (!state.versions.has(RuleChange.GAPS_GROW)) {
             return Verdict.DUPLICATE;
         }
         if (!coversItsSource) {
-            open("", gap.gap(), known.stored().detail());
+            open("", gap, known.stored().detail());
         }
-        noteOpened(gap.gap());
+        noteOpened(gap);
         return coversItsSource && known.dismissed().isEmpty() ? Verdict.DUPLICATE : Verdict.SAVED;
     }
 
@@ -114,7 +120,12 @@ public record Gaps(Sections state) {
 
     private BitSet accountsOf(String source) {
         BitSet owned = new BitSet();
-        state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
+        state.sessions
+                .declared
+                .withExtensions(source)
+                .flatMapToInt(each -> state.reports.accountsOf(each).stream())
+                .filter(state.ownership::owns)
+                .forEach(owned::set);
         if (flagsEveryAccount()) {
             definedAccounts().filter(account -> mayTrade(source, account)).forEach(owned::set);
         }
@@ -170,7 +181,8 @@ public record Gaps(Sections state) {
     }
 
     /** Follows each execution that is saved. */
-    public void afterSaved(String source, int account) {
+    public void afterSaved(String sourceOfTrade, int account) {
+        String source = state.sessions.declared.sessionSourceOf(sourceOfTrade);
         if (!mayTrade(source, account)) {
             state.doubts.raise(
                     account,
@@ -204,7 +216,18 @@ public record Gaps(Sections state) {
             return Verdict.SAVED;
         }
         state.sessions.dismissed(gap);
+        new ReportsWithNoAccount(state).dismissed(gap);
         return close(gap);
+    }
+
+    /** Ends the gap, unless it is also open for another cause. */
+    void closeIfOnlyFor(String gap, Phrase cause) {
+        StoredReason only = reason(gap, cause);
+        if (state.doubts.ofGaps.all().stream()
+                .map(GapDoubts.Open::stored)
+                .allMatch(open -> open.equals(only) || !open.input().equals(only.input()))) {
+            close(gap);
+        }
     }
 
     Verdict close(String gap) {

@@ -80,7 +80,13 @@ public final class Unbooked {
                 return Verdict.DUPLICATE;
             }
         }
-        return state.doubts.raise(account, reason, awaited) ? Verdict.SAVED : Verdict.DUPLICATE;
+        if (!state.doubts.raise(account, reason, awaited)) {
+            return Verdict.DUPLICATE;
+        }
+        if (report.account().isEmpty()) {
+            new ReportsWithNoAccount(state).afterRaised(report.source());
+        }
+        return Verdict.SAVED;
     }
 
     /** Whether reports with this identity were rejected before, and each was of another trade. */
@@ -237,6 +243,7 @@ public final class Unbooked {
                     || (outcome == Outcome.DUPLICATE && doubt.stored().cause() == Reason.Cause.REJECTED_REPORT);
             if (isBooked && doubt.position() < state.progress.position() && isOf(doubt, owner)) {
                 close(doubt);
+                new ReportsWithNoAccount(state).afterClosed(doubt);
             }
         }
     }
@@ -255,6 +262,7 @@ public final class Unbooked {
                         doubt.account() == account && doubt.stored().cause().isDismissible())
                 .toList();
         ended.forEach(this::close);
+        ended.forEach(new ReportsWithNoAccount(state)::afterClosed);
         ended.forEach(doubt -> keepIdentity(doubt, dismissal.account()));
         boolean leftAGap = state.doubts.ofGaps.dismiss(account, gap -> gap.position() == dismissal.position());
         if (leftAGap) {
